@@ -25,7 +25,11 @@ pub enum Mark {
     Voting,
     /// It did so only from this slot on.
     Fenced(Slot),
-    /// These transfers, named by [`tag`], reached its queue as leader.
+    /// Clients brought it these transfers, named by [`tag`].
+    Submitted(Vec<u64>),
+    /// It sent these to a leader.
+    Forwarded(Vec<u64>),
+    /// These reached its queue as leader.
     Queued(Vec<u64>),
     /// It closed its block.
     Closed(BlockId),
@@ -76,6 +80,8 @@ fn mark(note: &Note) -> Option<Mark> {
     Some(match note {
         Note::Phase(Phase::Voting) => Mark::Voting,
         Note::Fenced(slot) => Mark::Fenced(*slot),
+        Note::Submitted(ids) => Mark::Submitted(ids.iter().filter_map(tag).collect()),
+        Note::Forwarded(ids) => Mark::Forwarded(ids.iter().filter_map(tag).collect()),
         Note::Queued(ids) => Mark::Queued(ids.iter().filter_map(tag).collect()),
         Note::Closed(block) => Mark::Closed(*block),
         Note::Rebuilt(slot) => Mark::Rebuilt(*slot),

@@ -4,9 +4,12 @@ use std::collections::VecDeque;
 use std::sync::Arc;
 use std::time::Duration;
 
-use tidewater_chain::{Batch, Evidence, PartId, Record, SignedVote, SigningState, Slot, ValidatorId, Vote};
+use tidewater_chain::{
+    Batch, Evidence, PartId, Record, SignedVote, SigningState, Slot, TransferId, ValidatorId, Vote,
+};
 
 use crate::backlog::Backlog;
+use crate::policy::leader::SAMPLED_OF_256;
 use crate::{Command, Counter, Job, Message, Note, Recipients, Signatures, Source, Time};
 
 #[derive(Debug, Default)]
@@ -127,6 +130,18 @@ impl Effects {
     pub(crate) fn keep_evidence(&mut self, evidence: Evidence) {
         self.count(Counter::Evidence, 1);
         self.write(Record::Evidence(evidence));
+    }
+
+    /// Notes those of `ids` that traces follow, if there are any.
+    pub(crate) fn trace<'a>(
+        &mut self,
+        note: fn(Vec<TransferId>) -> Note,
+        ids: impl Iterator<Item = &'a TransferId>,
+    ) {
+        let sample = Vec::from_iter(ids.filter(|id| id.0[0] < SAMPLED_OF_256).copied());
+        if !sample.is_empty() {
+            self.note(note(sample));
+        }
     }
 
     /// Writes a run of a block's transfers, unless it is empty.

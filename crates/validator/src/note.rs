@@ -17,7 +17,11 @@ pub enum Note {
     Fenced(Slot),
     /// It has trusted its log instead, and votes and leads from this slot on.
     Resumed(Slot),
-    /// These transfers reached this leader's queue. A sample: only ids whose first byte is below 4.
+    /// Clients brought these transfers. A sample: only ids whose first byte is below 4.
+    Submitted(Vec<TransferId>),
+    /// These left for a leader. The same sample.
+    Forwarded(Vec<TransferId>),
+    /// These reached this leader's queue. The same sample.
     Queued(Vec<TransferId>),
     /// These transfers were pending here, and can now never take effect. Clients are told so from the archive.
     Expired(Vec<TransferId>),

@@ -10,8 +10,8 @@ const TOP: f64 = 12.0;
 const BOTTOM: f64 = 36.0;
 
 /// Okabe and Ito's colours, which most eyes can tell apart.
-const COLOURS: [&str; 8] =
-    ["#0072b2", "#d55e00", "#009e73", "#cc79a7", "#e69f00", "#56b4e9", "#777777", "#7b3294"];
+const COLOURS: [&str; 9] =
+    ["#0072b2", "#d55e00", "#009e73", "#cc79a7", "#e69f00", "#56b4e9", "#777777", "#7b3294", "#8c510a"];
 
 /// A line, broken wherever it has no value.
 pub(super) struct Series {

@@ -11,8 +11,17 @@ use super::latency::Traced;
 use super::measure::Spans;
 use crate::record::trace::Mark;
 
-const STAGES: [&str; 7] =
-    ["forwarding", "waiting_for_close", "distribution", "checking", "syncing", "voting", "reply"];
+const STAGES: [&str; 9] = [
+    "submitting",
+    "holding",
+    "forwarding",
+    "waiting_for_close",
+    "distribution",
+    "checking",
+    "syncing",
+    "voting",
+    "reply",
+];
 
 #[derive(Serialize)]
 pub(super) struct Stage {
@@ -27,6 +36,8 @@ pub(super) struct Stage {
 /// When things happened at one validator.
 #[derive(Default)]
 pub(super) struct Times {
+    submitted: HashMap<u64, Micros>,
+    forwarded: HashMap<u64, Micros>,
     queued: HashMap<u64, Micros>,
     pub(super) closed: HashMap<BlockId, Micros>,
     rebuilt: HashMap<Slot, Micros>,
@@ -43,9 +54,9 @@ impl Times {
         let (mut times, mut halves) = (Self::default(), HashMap::<Slot, [bool; 2]>::new());
         for &(at_us, ref mark) in trace {
             match *mark {
-                Mark::Queued(ref tags) => {
-                    tags.iter().for_each(|tag| _ = times.queued.entry(*tag).or_insert(at_us))
-                }
+                Mark::Submitted(ref tags) => note_first(&mut times.submitted, tags, at_us),
+                Mark::Forwarded(ref tags) => note_first(&mut times.forwarded, tags, at_us),
+                Mark::Queued(ref tags) => note_first(&mut times.queued, tags, at_us),
                 Mark::Closed(block) => _ = times.closed.entry(block).or_insert(at_us),
                 Mark::Rebuilt(slot) => _ = times.rebuilt.entry(slot).or_insert(at_us),
                 Mark::Fetched(block) => _ = times.held.entry(block).or_insert(at_us),
@@ -73,12 +84,20 @@ impl Times {
     }
 }
 
+fn note_first(times: &mut HashMap<u64, Micros>, tags: &[u64], at_us: Micros) {
+    tags.iter().for_each(|tag| _ = times.entry(*tag).or_insert(at_us));
+}
+
 /// A stage that this validator went without, or that was overtaken by the next, took no time.
-fn stages(transfer: &Traced, leader: &Times, home: &Times) -> Option<[Micros; 7]> {
+fn stages(transfer: &Traced, leader: &Times, home: &Times) -> Option<[Micros; STAGES.len()]> {
     let block = transfer.block;
     let executed = home.executed.get(&block).copied();
+    // Another validator may have brought it to the leader first.
+    let queued = *leader.queued.get(&transfer.tag)?;
     let ends = [
-        Some(*leader.queued.get(&transfer.tag)?),
+        home.submitted.get(&transfer.tag).map(|at_us| queued.min(*at_us)),
+        home.forwarded.get(&transfer.tag).map(|at_us| queued.min(*at_us)),
+        Some(queued),
         Some(*leader.closed.get(&block)?),
         home.rebuilt.get(&block.slot).copied().or(executed),
         executed,
@@ -103,7 +122,8 @@ pub(super) fn measure(chain: &Chain, times: &[Times], traced: &[Traced]) -> (Vec
     waits.sort_unstable_by_key(|stages| stages.iter().sum::<Micros>());
     let slowest = &waits[waits.len() * 99 / 100..];
     let describe = |(place, stage): (usize, _)| {
-        let column = |waits: &[[Micros; 7]]| Spans::new(waits.iter().map(|stages| stages[place]).collect());
+        let column =
+            |waits: &[[Micros; STAGES.len()]]| Spans::new(waits.iter().map(|stages| stages[place]).collect());
         let all = column(&waits);
         let (p50_ms, p99_ms) = (all.percentile_ms(50.0), all.percentile_ms(99.0));
         Stage { stage, mean_ms: all.mean_ms(), p50_ms, p99_ms, slowest_mean_ms: column(slowest).mean_ms() }

@@ -53,6 +53,7 @@ pub(super) fn command(command: &Command) -> Option<String> {
             return None;
         }
         Command::Note(Note::Voted(_) | Note::Rebuilt(_) | Note::Queued(_)) => return None,
+        Command::Note(Note::Submitted(_) | Note::Forwarded(_)) => return None,
         Command::Note(note) => format!("notes {note:?}"),
         _ => return None,
     })

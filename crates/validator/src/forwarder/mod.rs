@@ -131,6 +131,7 @@ impl Forwarder {
         let mut ids = self.courier.take_needless(|id| !self.outbox.is_waiting(id));
         ids.extend(self.courier.take(cx.now));
         let (transfers, leader) = (self.outbox.dispatch(cx.now, window, &ids), cx.leader(window));
+        cx.effects.trace(Note::Forwarded, transfers.iter().map(|(id, _)| id));
         if leader == cx.me {
             let own = |(id, transfer)| Forwarded { forwarder: leader, id, transfer };
             return Some(transfers.into_iter().map(own).collect());

@@ -24,7 +24,7 @@ use crate::blocks::OwnSlice;
 use crate::context::Context;
 use crate::peers::Peers;
 use crate::policy::Timing;
-use crate::policy::leader::{HURRY_AFTER_BLOCKS, SAMPLED_OF_256};
+use crate::policy::leader::HURRY_AFTER_BLOCKS;
 use crate::view::View;
 use crate::{Counter, Job, Message, Note, Time, Tuning};
 
@@ -138,10 +138,7 @@ impl Leader {
     }
 
     fn enqueue(&mut self, cx: &mut Context, transfers: Vec<Forwarded>) {
-        let sample: Vec<_> = transfers.iter().map(|it| it.id).filter(|id| id.0[0] < SAMPLED_OF_256).collect();
-        if !sample.is_empty() {
-            cx.effects.note(Note::Queued(sample));
-        }
+        cx.effects.trace(Note::Queued, transfers.iter().map(|it| &it.id));
         transfers.into_iter().for_each(|forwarded| self.intake.push(forwarded));
     }
 }

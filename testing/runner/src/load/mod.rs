@@ -95,8 +95,10 @@ impl Load {
             load_hosts,
             start_us,
         });
-        let (network, checking) =
-            (runtime("network", MAX_NETWORK_THREADS)?, runtime("checking", MAX_CHECKING_THREADS)?);
+        let (network, checking) = (
+            runtime("network", MAX_NETWORK_THREADS, go_first)?,
+            runtime("checking", MAX_CHECKING_THREADS, || {})?,
+        );
         let runtimes = Runtimes { network: network.handle().clone(), checking: checking.handle().clone() };
         context.log.note(Happening::Load { start_us, end_us: context.end_us });
         thread::sleep(until(start_us.saturating_sub(WARM_UP_US)));
@@ -120,11 +122,12 @@ fn drain_end_us(context: &Context) -> Micros {
     context.end_us + from_seconds(context.plan.scenario.drain_seconds)
 }
 
-fn runtime(name: &str, most_threads: usize) -> Result<Runtime> {
+fn runtime(name: &str, most_threads: usize, on_start: fn()) -> Result<Runtime> {
     let threads = thread::available_parallelism()?.get().min(most_threads);
     Ok(tokio::runtime::Builder::new_multi_thread()
         .worker_threads(threads)
         .thread_name(name)
+        .on_thread_start(on_start)
         .enable_all()
         .build()?)
 }
