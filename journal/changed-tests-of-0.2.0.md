@@ -135,3 +135,9 @@ It also leaves out the side client, whose new barriers and TypeScript reads shar
 |---|---|
 | The TypeScript liar's endless answer has 49 million characters, not 17 million | The client's limit rose to 48 million with the block limit, so the test waited for a timeout and failed |
 | That liar reads the first line of a request, not all of it | A batch has a transfer on each line |
+
+## Changed with the leader's intake, not yet reviewed
+
+| change | reason |
+|---|---|
+| Two unit tests of the leader now expect a transfer that is forwarded twice to be taken twice | The table that spotted repeats is gone. The node checks no signature twice anyway, and the copy fails its trial. Both still test that nothing is dropped |
