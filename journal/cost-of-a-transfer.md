@@ -1,7 +1,7 @@
 # What a transfer costs besides its signature
 
 **The problem.** In 0.1.0 every validator paid about 6 µs for each transfer besides checking its signature, against a roofline of about 1. No single cause was over 1 µs.
-**What follows takes off a quarter. Most of the gap remains.** No format changed.
+**What follows takes off a quarter. Most of the gap remains.** No format changed. [A later page](one-among-1200.md) has the current table.
 
 Everything here was measured on six cores of a shared, busy Xeon with AVX-512, unless it says otherwise. So trust the ratios, and not the times.
 

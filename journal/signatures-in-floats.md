@@ -9,10 +9,10 @@ The gains are larger while the core's other thread is busy, which is why some ha
 | each change by itself, as a ratio to the code before | batch | AVX2 | IFMA |
 |---|---:|---:|---:|
 | products in floats | 1,024 | 0.85 | the same code |
-| and additions kept in their order | 1,024 | 0.76 in the same rounds; 0.85 in quieter ones | |
+| and additions kept in their order | 1,024 | 0.76 in the same rounds; 0.85 to 0.88 in others | |
 | both | 32 | 0.76 to 0.78 | |
-| known keys, if all are known | 1,024 | 0.87 | 0.85 |
-| known keys, if none is | 1,024 | 1.04 | 1.04 |
+| known keys, if all are known | 1,024 | 0.82 to 0.87 | 0.85 |
+| known keys, if none is | 1,024 | 0.98 to 1.04 | 1.04 |
 | our own code from 4 signatures on, not 16, with known keys | 4; 8; 12 | 0.82; 0.66; 0.57 | it began at 2 |
 
 ## Products in floats
@@ -29,14 +29,13 @@ Two of them and a subtraction give both halves of a limb's product exactly (Emma
 
 Half of the square roots are of senders' keys. A table keeps the `x` of half a million keys in 17 MiB. What it gives is only a guess, held against the curve's equation, so it needs no lock and no secret hash.
 
-It pays once about a quarter of the senders are known. By arithmetic, with the standard skew, that is over half of them among a million accounts, and about a sixth among ten million, where it costs 1%.
-Twice the table would gain 2% more, and take the memory that is left under 0.1.0's.
+It pays once a fifth of the senders are known. By arithmetic, with the standard skew, 66% are among a million accounts, and **16% among ten million, where it costs 1%** and its memory. A larger table would take more than is left under 0.1.0's memory.
 
 ## Not built
 
 | | why, by arithmetic |
 |---|---|
 | merging a sender's terms | Under 1% of senders repeat in a batch, and finding them costs as much. It would take two thirds off the sum for one sender's payroll, but nothing off the worst case. |
-| wider digits, over several slices | They pay from about 3,000 signatures, and the block's last batch would grow from 3 ms to 8 or more, which the vote waits for. |
+| wider digits, over several slices | In batches of 7,000 they would save 7% more than whole slices do. But such a job takes 50 ms with AVX2, and the vote may wait for it. |
 | weights of 64 bits | 8% less, for a weaker bound. |
 | halving the keys' factors with a lattice | A third off the sum, less about 1 µs for each reduction, and the weights would no longer be independent. |
