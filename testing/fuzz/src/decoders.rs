@@ -11,7 +11,7 @@ use tidewater_chain::{
     Evidence, FinalityProof, Genesis, Proposal, Receipt, Transfer, Verifier,
 };
 use tidewater_node::Config;
-use tidewater_rotor::{Packed, Packer, Relays};
+use tidewater_rotor::{Label, Packed, Packer, Relays};
 use tidewater_validator::Message;
 
 use crate::seeds;
@@ -23,6 +23,14 @@ static CHAIN: LazyLock<Chain> =
 /// A datagram between validators. Each has one spelling.
 pub fn message(bytes: &[u8]) -> bool {
     let message = Message::decode(bytes.to_vec().into());
+    let undecoded = Message::relayed_piece(bytes);
+    match &message {
+        Some(Message::Piece(piece)) => {
+            assert_eq!(undecoded.and_then(|it| Label::of(&piece.slice).index_of(it)), Some(piece.index));
+        }
+        Some(_) => assert_eq!(undecoded, None),
+        None => {}
+    }
     message.inspect(|message| assert_eq!(message.encode(), bytes)).is_some()
 }
 
