@@ -57,6 +57,10 @@ impl Window {
         self.resize(gain * datagrams as f32);
     }
 
+    fn is_least(&self) -> bool {
+        self.size.max(self.under_way as f32) <= *self.bounds.start()
+    }
+
     /// It halves if a whole window is lost.
     fn on_lost(&mut self, datagrams: usize) {
         self.resize(datagrams as f32 / -2.0);
@@ -86,11 +90,18 @@ pub struct Pacer {
     sources: BTreeMap<ValidatorId, Source>,
     /// Of the latest answers, the newest first.
     delays: VecDeque<Duration>,
+    /// What every answer is late by, whatever we do, as when all ways have become longer. It is left out of the delays.
+    standing_delay: Duration,
 }
 
 impl Default for Pacer {
     fn default() -> Self {
-        Self { all: ALL_SOURCES, sources: BTreeMap::new(), delays: VecDeque::new() }
+        Self {
+            all: ALL_SOURCES,
+            sources: BTreeMap::new(),
+            delays: VecDeque::new(),
+            standing_delay: Duration::ZERO,
+        }
     }
 }
 
@@ -135,11 +146,18 @@ impl Pacer {
     pub fn on_delivered(&mut self, source: ValidatorId, datagrams: usize, round_trip: Duration) {
         let Source { window, fastest } = self.sources.entry(source).or_default();
         *fastest = round_trip.min(*fastest);
-        let delay = round_trip - *fastest;
+        self.standing_delay = self.standing_delay.min(round_trip - *fastest);
+        let delay = round_trip - *fastest - self.standing_delay;
         window.on_delivered(datagrams, round_trip, delay);
         self.delays.truncate(DELAY_SAMPLES - 1);
         self.delays.push_front(delay);
         self.all.on_delivered(datagrams, round_trip, self.queue());
+        // A delay that stays though we ask for next to nothing is not of our making, and yielding to it would never end.
+        if self.all.is_least() && self.queue() > TARGET_DELAY {
+            self.standing_delay += self.queue();
+            self.delays.clear();
+            self.all.is_starting = true;
+        }
     }
 
     /// `source` has refused a request for so many `datagrams`. That says nothing of our own line.

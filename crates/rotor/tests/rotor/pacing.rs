@@ -19,6 +19,8 @@ struct Lines {
     of: fn(ValidatorId) -> f64,
     /// Other traffic that takes our line for this long, just after the headers have come.
     hiccup_ms: f64,
+    /// By how much every way becomes longer at that time, for good.
+    detour_ms: f64,
 }
 
 #[derive(Debug, Default)]
@@ -62,7 +64,10 @@ fn fetch(lines: Lines, count: u64) -> Report {
                 let free_at = &mut free_at[usize::from(to)];
                 *free_at = free_at.max(now as f64) + (lines.of)(to);
                 report.waste += 1.0 / (count * 25 * 33) as f64;
-                on_wire.entry((*free_at + ROUND_TRIP_MS) as u64).or_default().push((to, reply));
+                on_wire
+                    .entry((*free_at + ROUND_TRIP_MS + if now > 150 { lines.detour_ms } else { 0.0 }) as u64)
+                    .or_default()
+                    .push((to, reply));
             }
         }
     }
@@ -72,26 +77,40 @@ fn fetch(lines: Lines, count: u64) -> Report {
 /// The line takes 8.3 s over the blocks.
 #[test]
 fn a_thin_line_is_kept_full_with_a_short_queue_and_few_copies() {
-    let report = fetch(Lines { ours: 0.5, of: |_| 0.02, hiccup_ms: 0.0 }, 20);
+    let report = fetch(Lines { ours: 0.5, of: |_| 0.02, hiccup_ms: 0.0, detour_ms: 0.0 }, 20);
     assert!(report.took_ms < 10_000 && report.waste < 1.15 && report.queue_ms < 250.0, "{report:?}");
 }
 
 #[test]
 fn answers_that_come_after_their_sources_were_given_up_still_count() {
-    let report = fetch(Lines { ours: 0.5, of: |_| 0.02, hiccup_ms: 3_000.0 }, 2);
+    let report = fetch(Lines { ours: 0.5, of: |_| 0.02, hiccup_ms: 3_000.0, detour_ms: 0.0 }, 2);
     assert!(report.took_ms < 4_500 && report.waste < 1.3, "{report:?}");
 }
 
 #[test]
 fn a_wide_line_brings_twenty_blocks_in_a_few_round_trips() {
-    let report = fetch(Lines { ours: 0.01, of: |_| 0.02, hiccup_ms: 0.0 }, 20);
+    let report = fetch(Lines { ours: 0.01, of: |_| 0.02, hiccup_ms: 0.0, detour_ms: 0.0 }, 20);
     assert!(report.took_ms < 900 && report.waste < 1.02, "{report:?}");
 }
 
 /// Each of the slow would take 8 s over its block, and is never so late as to be given up.
 #[test]
 fn slow_sources_hold_up_neither_the_others_nor_their_own_blocks() {
-    let report =
-        fetch(Lines { ours: 0.01, of: |peer| if peer % 5 == 0 { 10.0 } else { 0.02 }, hiccup_ms: 0.0 }, 20);
+    let report = fetch(
+        Lines {
+            ours: 0.01,
+            of: |peer| if peer % 5 == 0 { 10.0 } else { 0.02 },
+            hiccup_ms: 0.0,
+            detour_ms: 0.0,
+        },
+        20,
+    );
     assert!(report.took_ms < 2_500 && report.waste < 1.2, "{report:?}");
+}
+
+/// Without the standing delay left out, they take 26 s.
+#[test]
+fn a_way_that_has_become_longer_is_not_taken_for_a_queue_for_ever() {
+    let report = fetch(Lines { ours: 0.01, of: |_| 0.02, hiccup_ms: 0.0, detour_ms: 300.0 }, 20);
+    assert!(report.took_ms < 10_000, "{report:?}");
 }
