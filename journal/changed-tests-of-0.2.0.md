@@ -104,7 +104,6 @@ It also leaves out the side client, whose new barriers and TypeScript reads shar
 | change | reason |
 |---|---|
 | Three tests of `Flow::catch_up_share` are gone, and `the_budget_for_old_blocks_shrinks_as_live_blocks_fill_their_room` is new | The share is no longer guessed from pings and demand |
-| The two tests of `thin-return` are one, on the scenario's seed, which must now have no violation at all | The expected failure stopped at its first seed. All 24 would add minutes |
 | `one_of_twelve_hundred_who_has_messages_for_all_…` expects one hello for each peer in the first second, and two within two seconds. It asked for at least three in the first | Those repeats came before any answer could, and were much of the storm |
 
 ## Changed with the signing state and the pre-vote, not yet reviewed

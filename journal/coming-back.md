@@ -36,6 +36,10 @@ The source's budget used to follow ping jitter and demand. It now follows how fu
 | `repair-storm`: p99, ms | 883; 1,351; 1,185 | the same |
 | `forecast-choke`: p99, ms | 1,547; 1,661; 1,583 | the same |
 
+We took `thin-return` for mended on those three seeds, which was wrong: 2 of its test's 24 missed on an early build, and 7 on a later one, with up to 2,286 ms. The first window alone fills that line for half a second. A smaller one is untried.
+
+Attacked afterwards, the pacer took ways that had become 300 ms longer for a queue, and stayed at its least window: 20 blocks took 26 s. It now leaves out a delay that stays while it asks for next to nothing, and they take 6.8 s.
+
 The race for a block that a vote waits for is not paced. **The archive still has a downloader and budgets of its own.** Its pace decides whether blocks outlive disks that fail in turn, and that was not measured anew.
 
 **A follower** that reads dropped blocks waited a round trip for each stripe, and several for each volume, for nothing was fetched before it was asked for. The archivist now reads three stripes and a volume ahead.
@@ -54,5 +58,7 @@ After 1 s a slow peer was taken for lost, and each search for it cost a new hand
 | the last validator hears 99% of its peers after | not within 10 s | 5.5 s |
 | in 12 s while a fifth is away | 56.2, for the slow never settle | 19.1 |
 | counted as `forged` in both | 2.0 | 0 |
+
+One run among 400, of the new code only, took 14.1 datagrams for each link in the 10 s after a fifth returned, and the last heard 99% of its peers after 3 s.
 
 The price among 1,200 is that a lost hello is repeated after 1.2 s, and that a peer who moves is followed after about 4 s. One budget for all of a validator's repeats was rejected, for it does not protect a slow validator from the 1,199 others.

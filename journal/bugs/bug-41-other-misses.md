@@ -33,7 +33,7 @@ In forecasts of 20 validators, with a continent cut off for 25 s:
 | 10 Mbit/s, 750 | 5,454 | 6,022 | 0 | 24 s |
 
 Now it keeps fewer segments of small blocks under way for each that stalls, unless it was refused. Blocks that are wanted for a vote are not held back, nor large ones: a first form that counted every stall made `cut-off-region` four times slower. At 1,000 Mbit/s the forecast's figures are the same as before, also with 19% who offer blocks and do not serve them.
-`scenarios/thin-return.toml` left 6,692 transfers unanswered before. It still missed the two seconds, with 3.1 s, until [the asker paced itself](../coming-back.md). `one_who_comes_back_over_a_thin_line_has_its_certificates_within_two_seconds` plays it.
+`one_who_comes_back_over_a_thin_line_asks_for_no_more_than_it_carries` plays `scenarios/thin-return.toml`, which left 6,692 transfers unanswered before. It still misses the two seconds there, with 3.1 s at first, and with up to 2.3 s in 7 seeds of 24 since [the asker paces itself](../coming-back.md). So `one_who_comes_back_over_a_thin_line_has_its_certificates_within_two_seconds` is expected to fail. This was not run on real processes.
 
 ## Stake that returns to a long stretch
 

@@ -483,9 +483,9 @@ fn liars_who_lead_in_a_row_make_no_honest_block_smaller() {
 }
 
 #[test]
-fn one_who_comes_back_over_a_thin_line_has_its_certificates_within_two_seconds() {
+fn one_who_comes_back_over_a_thin_line_asks_for_no_more_than_it_carries() {
     let forecast = play(Scenario { validators: 10, ..scenario("thin-return.toml") }, 50, 2).unwrap();
-    assert!(forecast.violations.is_empty(), "{forecast}");
+    assert!(forecast.unanswered == 0 && forecast.honest_leaders_skipped_in_a_row < 2, "{forecast}");
 }
 
 /// Machines that are too small should make the chain slow, and not stop it. Nobody is down, and nobody lies.

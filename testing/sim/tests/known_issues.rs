@@ -92,6 +92,14 @@ fn slow_syncs_leave_a_till_half_of_its_ten_seconds() {
     }
 }
 
+#[test]
+#[should_panic(expected = "was certified only after")]
+fn one_who_comes_back_over_a_thin_line_has_its_certificates_within_two_seconds() {
+    for forecast in forecasts(scenario("thin-return.toml")) {
+        assert!(forecast.violations.is_empty(), "{:?}", forecast.violations);
+    }
+}
+
 /// It has half a minute, and needs a second if the liar asks for nothing. In the scenario's five it does not catch up either.
 #[test]
 #[should_panic(expected = "it has not caught up")]
