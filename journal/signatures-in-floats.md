@@ -15,6 +15,8 @@ The gains are larger while the core's other thread is busy, which is why some ha
 | known keys, if none is | 1,024 | 0.98 to 1.04 | 1.04 |
 | our own code from 4 signatures on, not 16, with known keys | 4; 8; 12 | 0.82; 0.66; 0.57 | it began at 2 |
 
+With all of them, the fastest rounds at 1,024 took 3.1 µs a signature with IFMA, and 2.5 with known keys, where the code before took 3.0. With AVX2 they took 8.7 and 7.2, and before 10.2.
+
 ## Products in floats
 
 AVX2 multiplies 32 bits by 32, so a product of two limbs took four multiplications and four additions, and every limb was cut in two and joined again. A fused multiply-add has a 53-bit multiplier.
