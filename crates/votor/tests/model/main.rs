@@ -5,6 +5,7 @@ mod properties;
 mod restore;
 mod runs;
 mod search;
+mod signing;
 mod steps;
 mod walk;
 mod world;

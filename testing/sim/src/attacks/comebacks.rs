@@ -1,6 +1,7 @@
 //! Validators that come back cost no more slots than they must.
 
 use std::collections::BTreeSet;
+use std::ops::Range;
 
 use tidewater_chain::{Finality, Window};
 use tidewater_validator::{Message, Status};
@@ -34,10 +35,9 @@ fn a_restart_of_all_costs_no_two_leaders_in_a_row() {
 
 /// Each suspects an absent leader as it enters the window before. If the leader is back just then, those near it
 /// have heard it, and the far ones have not. If those voted to skip, its blocks could take two rounds.
-#[test]
-fn the_blocks_of_a_leader_that_is_back_from_a_pause_are_final_in_one_round() {
+fn assert_one_round_after_a_pause(seeds: Range<u64>) {
     const WINDOW: Window = Window(5);
-    for seed in 0..24 {
+    for seed in seeds {
         let calm = Plan { diameter: 160 * MS, ..Plan::calm(seed, vec![1; 10]) };
         let cluster = Cluster::new(&calm);
         let leader = usize::from(cluster.chain.leader(WINDOW.first()));
@@ -67,6 +67,17 @@ fn the_blocks_of_a_leader_that_is_back_from_a_pause_are_final_in_one_round() {
             }
         }
     }
+}
+
+#[test]
+fn the_blocks_of_a_leader_that_is_back_from_a_pause_are_final_in_one_round() {
+    assert_one_round_after_a_pause(0..2);
+}
+
+#[test]
+#[ignore = "takes minutes"]
+fn the_blocks_of_a_leader_that_is_back_from_a_pause_are_final_in_one_round_in_more_seeds() {
+    assert_one_round_after_a_pause(2..24);
 }
 
 /// 29% has not heard the leader in time, and a liar is heard but casts no vote. If the 29% voted to skip, each block of the
