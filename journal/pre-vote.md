@@ -18,6 +18,11 @@ The window in play needs the pre-vote too, or the split would only come later. A
 **Beside 0.1.0.** Those validators drop pre-votes, and vote as before. If they hold a fifth, the upgraded ones who suspect the same leader join them. If they hold less, the upgraded ones make 60% themselves, even with a fifth down.
 Only if liars withhold as well does a dead leader cost a timeout.
 
+**Attacked.** The liar `slander` suspects every leader and votes to skip it, but tells only a third. On reading the code again, a fifth of the keys could also have had every validator add up their pre-votes in every window. Nothing is checked now until a fifth of the stake suspects.
+
+Seed 310003301 lost an honest leader's window. It was paused while its window before was skipped ahead, never got those certificates, and so led the wrong one. A coming leader now asks two peers about the windows ahead whenever the chain has jumped.
+Any change moves a seed, so the test is a unit test.
+
 ## Two smaller mends
 
 **A block that was open across a partition** got no one-round certificate. In a stall votes are repeated, but the first 60% to get through end the stall, and the repeats with it. Each repeated notar vote now goes out once more when its slot is certified.

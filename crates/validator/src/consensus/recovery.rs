@@ -36,6 +36,8 @@ pub(super) struct Recovery {
     lacking: Option<Slot>,
     gap: Duration,
     searched_at: Option<Time>,
+    /// The ready window on the last tick.
+    ready: Option<Window>,
 }
 
 /// An overdue certificate.
@@ -67,6 +69,9 @@ impl Recovery {
         if self.searched_at.is_none_or(|at| cx.now >= at + retry) {
             self.searched_at = Some(cx.now);
             ask_for_gaps(cx, peers, outlook);
+        }
+        if self.ready.replace(votor.ready_window()).is_some_and(|it| it.plus(1) < votor.ready_window()) {
+            ask_ahead(cx, peers, votor);
         }
         let of_parent = parent.and_then(|parent| lack_of_parent(votor, parent));
         let lacks = [
@@ -168,6 +173,16 @@ fn ask_for_gaps(cx: &mut Context, peers: &Peers, outlook: Outlook) {
     for from in looked_at.filter(has_gap).take(GAPS_ASKED) {
         let Some(peer) = peers.trusted_and_heard(cx.now).draw(&mut cx.rng, 1).pop() else { return };
         cx.effects.send(peer, ask_from(votor, from));
+    }
+}
+
+/// The chain has jumped, perhaps because we were away. Windows may have been skipped ahead meanwhile, and nothing else would
+/// tell us that our turn comes sooner.
+fn ask_ahead(cx: &mut Context, peers: &Peers, votor: &Votor) {
+    let from = votor.ready_window().plus(1).first();
+    if cx.coming_leaders(from, SKIP_AHEAD_WINDOWS + 1).any(|leader| leader == cx.me) {
+        let asked = peers.draw_likely(cx, OTHERS_ASKED);
+        cx.effects.send_all(Recipients::Many(asked.into()), vec![ask_from(votor, from)]);
     }
 }
 

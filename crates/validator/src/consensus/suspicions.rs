@@ -7,7 +7,7 @@
 
 use std::collections::BTreeMap;
 
-use tidewater_chain::{Aggregate, Slot, ValidatorId, ValidatorSet, Window, quorum};
+use tidewater_chain::{Aggregate, Slot, Stake, ValidatorId, ValidatorSet, Window, quorum};
 use tidewater_votor::{SKIP_AHEAD_WINDOWS, Votor};
 
 use super::collectors;
@@ -29,6 +29,9 @@ struct Tally {
     sent_at: Time,
     has_bypassed_collectors: bool,
     counted: ValidatorSet,
+    stake: Stake,
+    /// These wait until an honest validator must be among them, or liars could have all check signatures in every window.
+    unsummed: Vec<Word>,
     sums: Sums,
 }
 
@@ -78,7 +81,12 @@ impl Suspicions {
         if let Some(tally) = self.tally(votor, slot)
             && tally.counted.insert(word.0)
         {
-            tally.sums.on_word(cx, no_block(Window::of(slot)), word);
+            tally.stake += votor.committee().stake(word.0);
+            tally.unsummed.push(word);
+            if votor.committee().reaches(tally.stake, quorum::SOME_HONEST) {
+                let block = no_block(Window::of(slot));
+                tally.unsummed.drain(..).for_each(|word| tally.sums.on_word(cx, block, word));
+            }
         }
     }
 
@@ -130,6 +138,8 @@ impl Suspicions {
                 sent_at: Time::ZERO,
                 has_bypassed_collectors: false,
                 counted: ValidatorSet::default(),
+                stake: 0,
+                unsummed: Vec::new(),
                 sums: Sums::new(votor.committee().clone()),
             })
         })
