@@ -113,7 +113,7 @@ It also leaves out the side client, whose new barriers and TypeScript reads shar
 | Six unit tests of `lifecycle` no longer assert that a trusted log waits 600 ms | It resumes on the tick after 60% has answered. A new test covers when it still waits |
 | Three unit tests of skipping ahead (one certificate at a time, the rest of a run, too few left) are replaced by four of the pre-vote, and that of forfeited windows no longer asserts a wait | Those rules are gone |
 | Nine expected failures of the simulator pass, with the same seeds and limits. Three have moved to `comebacks.rs` | Known issues 41, 87, 93, 105 and 108 |
-| The expected failure of known issue 107 also plays seed 12, and names no slot | Its three seeds have shifted and pass, but the bug is not mended |
+| The test of known issue 107 also plays seed 12, and is no longer expected to fail | Its seeds have shifted and pass, as do all from 2 to 199. Nothing was aimed at its cause, so its row stays. It needs a scripted test |
 | The test of a leader that is back from a pause plays two of its 24 seeds in `./test`, and the rest with `--ignored` | It used to stop at its first failure, and now takes minutes |
 | `late_votes` waits 200 ms for its validator to vote, not 800 | It resumes 600 ms sooner, and would time out |
 | `second_word` plays each seed after a kill, and also after a reboot | They are two mechanisms now |

@@ -29,3 +29,16 @@ Any change moves a seed, so the test is a unit test.
 
 **Known issue 108.** A vote in a window's last slot now also goes to the next leader. With two collectors or more, it was one of them already.
 We first had a validator ask at once when it holds a final certificate and no notarization. That was 0.26 s sooner, and still lost the window in all twelve seeds, so it was taken out.
+
+## What it costs
+
+The p99 in ms of forecasts among 40 for 180 s, at 300/s with a fifth crashed and 19% lying, before and after. Two seeds are too few to judge `withholding`, which moved a tenth each way.
+
+| lie | seed 7311 | seed 7312 |
+|---|---|---|
+| none | 915 → 916 | 889 → 889 |
+| `equivocating` | 1,135 → 1,150 | 1,276 → 1,272 |
+| `drip` | 1,659 → 1,633 | 2,263 → 2,101 |
+| `withholding` | 2,044 → 1,847 | 2,254 → 2,505 |
+| `mix` | 1,693 → 1,681 | 1,893 → 1,933 |
+| `censor` | 3,354 → 3,397 | 5,003 → 4,973 |

@@ -49,3 +49,17 @@ One wait of the old three stays. With over a fifth away, liars can vote and neve
 ## A wrong guess
 
 Three tests of empty disks failed at first, and looked like a stall of the new rules. It was the liar: its second twin now started after the first had voted, was shown that vote, and revoked itself. Twins now ignore such answers.
+
+## On real processes
+
+One run each on `0b131854`, on three cores that other work shared. **B5 is still broken in all five.** `upgrade`, from 0.1.0, broke nothing.
+
+| scenario | the slowest slot | why |
+|---|---|---|
+| `kill-all` | 2.09 s | In the last restart, nine processes took 0.9 to 1.3 s to replay their logs. Links and hellos took 0.5 s, and the next final block 0.45 s |
+| `reboots` | 2.06 s | One slot, after the restart of all. A till's true no also took 11.1 s (D46) |
+| `split` | 2.21 s | Two lying leaders' windows in a row |
+| `pauses` | 3.08 s | Catching up after the pause of 45 s. The first to know had those slots in about 0.5 s |
+| `cut-off` | 6.56 s | Catching up, while a build shared its cores. D46 broke too |
+
+What is left of a restart of all is mostly the replay, which checkpoints bound.

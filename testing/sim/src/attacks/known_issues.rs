@@ -1,4 +1,4 @@
-//! Attacks that still work. Each states a promise and is expected to fail, and the README's known issues describe it.
+//! Known issue 107. Its cause is not mended, but no seed is known to show it any more.
 
 use crate::plan::Plan;
 use crate::play;
@@ -6,9 +6,8 @@ use crate::play;
 /// A partition of half a minute, beside a liar who falls silent and a validator that loses its disk.
 const LONG_PARTITION: u64 = 123_001_685;
 
-/// Those faults, with other leaders and delays. Only the liar has an early slot's certificate, and its votes have been dropped.
+/// Those faults, with other leaders and delays. In these seeds only the liar once had an early slot's certificate.
 #[test]
-#[should_panic(expected = "ms for slot")]
 fn a_slot_that_a_long_partition_has_left_behind_is_certified_within_two_seconds_of_the_heal() {
     for seed in [1, 44, 48, 12] {
         assert_eq!(
