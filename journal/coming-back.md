@@ -22,7 +22,8 @@ When 240 of 1,200 real validators returned, repair was refused 3,067,277 times f
 | a target of 120 ms; more sources for every slow block; a source is kept over one lost segment | 11,682 | 30 of 30 | 8.7 s, 19.1 s |
 
 The first attempt was too timid: each source fell to one segment a round trip, and the last blocks crawled while the line was idle. The three changes of the last row were not measured apart.
-What landed also sheds a queue in proportion to its length, where that row shed at most half a window. The scenario's p99 is 2,223 ms in every row, and comes of the deaths, not of the return.
+What landed also sheds a queue in proportion to its length, where that row shed at most half a window. Among 50, with ten who return, that code had 2,368 refusals for 129,550 before, and all ten caught up, for nine before.
+The scenario's p99 is 2,223 ms in every row, and comes of the deaths, not of the return.
 
 A source that is first timed through our own queue hides it, so the pacer takes its base from the pings. We rejected subtracting the estimated queue instead: a wrong estimate would pass to every new source, and never end.
 
@@ -36,7 +37,8 @@ The source's budget used to follow ping jitter and demand. It now follows how fu
 | `repair-storm`: p99, ms | 883; 1,351; 1,185 | the same |
 | `forecast-choke`: p99, ms | 1,547; 1,661; 1,583 | the same |
 
-We took `thin-return` for mended on those three seeds, which was wrong: 2 of its test's 24 missed on an early build, and 7 on a later one, with up to 2,286 ms. The first window alone fills that line for half a second. A smaller one is untried.
+We took `thin-return` for mended on those three seeds, which was wrong: 2 of its test's 24 missed on an early build, and 7 on a later one, with up to 2,286 ms. The first window alone fills that line for half a second. With a first window of 24 requests in place of 64 (`ALL_SOURCES`), only 1 seed missed.
+But the slowest outcome of `cut-off-region` then went from 2,684, 1,949, 2,536, 2,859 and 1,983 ms to 2,808, 2,117, 2,690, 2,530 and 2,855. Wide lines are the usual case, so 64 stayed.
 
 Attacked afterwards, the pacer took ways that had become 300 ms longer for a queue, and stayed at its least window: 20 blocks took 26 s. It now leaves out a delay that stays while it asks for next to nothing, and they take 6.8 s.
 
