@@ -29,6 +29,7 @@ To read only a few, take [the split vote](bugs/bug-23-split-vote.md), [the stand
 - [A time in the header](block-time.md): steps and leaps, so that no vote hangs on a clock
 - [A time that can leap back](leap-back.md): protocol 2, a launch with no start, and both ends of a date
 - [Preparing for epochs](preparing-for-epochs.md): whose stake is counted, slots that jump, and what a change of committee still needs
+- [The boundary](the-boundary.md): epochs as built, what failed, and what is still needed before anyone may change a committee
 
 ### Leaders that fail or lie
 

@@ -141,3 +141,10 @@ It also leaves out the side client, whose new barriers and TypeScript reads shar
 | change | reason |
 |---|---|
 | Two unit tests of the leader now expect a transfer that is forwarded twice to be taken twice | The table that spotted repeats is gone. The node checks no signature twice anyway, and the copy fails its trial. Both still test that nothing is dropped |
+
+## Epochs (not yet reviewed)
+
+| change | reason |
+|---|---|
+| The two tests of a later epoch in `machine/tests.rs` start from real epoch changes and a real boundary block, with a replay window of 4 | They put an `Epoch` in place by hand, on a chain that did not know it. Their assertions are the same, with heights counted from the boundary |
+| The simulator's voting rules take an epoch's proven boundary block for certified | It may be final only through a suffix block. No seed without a change is affected |

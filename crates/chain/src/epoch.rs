@@ -85,6 +85,12 @@ impl EpochChange {
         fits.then_some(()).ok_or(EpochError::WrongBlock)
     }
 
+    /// Whether a block after the final `tip` could announce it.
+    pub fn may_yet_be_final(&self, chain: &Chain, tip: &Header) -> bool {
+        self.epoch > chain.latest_epoch().number
+            && self.boundary_height >= chain.boundary_height_after(tip.height + 1)
+    }
+
     fn ends_epoch_of(&self, slot: Slot) -> bool {
         u64::from(self.epoch) == epoch_of(slot) + 1
     }

@@ -70,6 +70,8 @@ pub enum Page {
     Flips(Height, Vec<AccountNumber>),
     /// The next transfers of the block at this height, of which some have not expired.
     Spent(Height, Vec<Spent>),
+    /// The hash of the latest epoch change that a block up to the snapshot's has announced, if any has.
+    Epoch(Hash),
 }
 
 impl Page {

@@ -83,6 +83,11 @@ impl Piece {
         }
     }
 
+    /// Whether the bits of its slot that it carries are those of `slot`.
+    pub fn may_be_of(&self, slot: Slot) -> bool {
+        (self.slice.header.slot ^ slot).trailing_zeros() as usize >= 8 * SLOT_BYTES
+    }
+
     /// The same piece under another signature.
     pub fn signed_with(&self, signature: Signature) -> Self {
         let mut piece = self.clone();

@@ -35,14 +35,14 @@ impl Relays {
     /// Weighs `committee` so that nobody has more than `cap_percent` of an equal share.
     pub fn new(committee: &Committee, cap_percent: Option<u32>) -> Self {
         // Scaled up, so that the cap can fall between small stakes.
-        let stakes: Vec<Stake> = committee.ids().map(|id| committee.stake(id) << 10).collect();
+        let stakes: Vec<Stake> = committee.stakes().iter().map(|stake| stake << 10).collect();
         let capped = |cap: Stake| stakes.iter().map(move |&stake| stake.min(cap));
         let (mut fair, mut unfair) = (1, Stake::MAX);
         while unfair - fair > 1 {
             let cap = fair.midpoint(unfair);
             let (top, total) = (capped(cap).max().unwrap_or(0), capped(cap).sum::<Stake>());
             let within = |percent| {
-                u128::from(top) * stakes.len() as u128 * 100 <= u128::from(total) * u128::from(percent)
+                u128::from(top) * committee.count() as u128 * 100 <= u128::from(total) * u128::from(percent)
             };
             if cap_percent.is_none_or(within) { fair = cap } else { unfair = cap }
         }
@@ -51,7 +51,8 @@ impl Relays {
 
     /// The part of all pieces that `relay` carries while everyone is present.
     pub fn share(&self, relay: ValidatorId) -> f64 {
-        self.weights[usize::from(relay)] as f64 / self.weights.iter().sum::<Stake>() as f64
+        self.weights.get(usize::from(relay)).copied().unwrap_or(0) as f64
+            / self.weights.iter().sum::<Stake>() as f64
     }
 
     /// The most pieces that `relay` forwards for one slot: its share of the worst honest one with two fifths of the
@@ -62,8 +63,10 @@ impl Relays {
 
     /// Lines up the relays that are `present`, of which there must be one at least, in a random order.
     pub fn seat(&self, present: impl Fn(ValidatorId) -> bool, rng: &mut impl Rng) -> Seating {
-        let mut line: Vec<_> =
-            (0..).zip(self.weights.iter().copied()).filter(|&(id, _)| present(id)).collect();
+        let mut line: Vec<_> = (0..)
+            .zip(self.weights.iter().copied())
+            .filter(|&(id, weight)| weight > 0 && present(id))
+            .collect();
         line.shuffle(rng);
         Seating { line, credits: None }
     }

@@ -22,6 +22,8 @@ pub fn restore(
     for bytes in pages {
         match borsh::from_slice(&bytes).map_err(|_| OpeningError::Mismatch)? {
             Page::Accounts(page) => whole.accounts.extend(page.accounts),
+            Page::Epoch(hash) if chain.epochs().any(|epoch| epoch.hash == hash) => {}
+            Page::Epoch(_) => return Err(OpeningError::UnknownEpoch),
             Page::Numbers(count) => whole.numbers = count,
             Page::Flips(height, numbers) => whole.flips.entry(height).or_default().extend(numbers),
             Page::Spent(height, transfers) => spent.entry(height).or_default().extend(transfers),

@@ -31,7 +31,8 @@ impl Tally {
     pub fn poll(&mut self, chain: &Chain, manifest: Manifest) -> Option<Attestations> {
         std::mem::take(&mut self.is_fresh).then_some(())?;
         let (digest, committee) = (manifest.digest(&chain.id()), chain.committee(manifest.header.slot));
-        let agreeing = self.latest.iter().filter(|(_, it)| it.digest == digest);
+        let agreeing =
+            self.latest.iter().filter(|&(&signer, it)| it.digest == digest && committee.contains(signer));
         let signatures = Vec::from_iter(agreeing.map(|(&signer, it)| (signer, it.signature)));
         let stake = signatures.iter().map(|&(signer, _)| committee.stake(signer)).sum();
         committee.reaches(stake, quorum::CERTIFICATE).then_some(Attestations { manifest, signatures })

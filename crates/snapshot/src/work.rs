@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use tidewater_chain::{Header, Manifest, SnapshotCertificate, ValidatorId, Verifier};
-use tidewater_ledger::{Ledger, Snapshot};
+use tidewater_ledger::{Ledger, OpeningError, Snapshot};
 
 use crate::{Attestations, Image, restore};
 
@@ -30,6 +30,8 @@ pub enum Done {
     Forged(Vec<ValidatorId>),
     /// The ledger.
     Restored(Box<Ledger>),
+    /// The pages name an epoch change whose proof must be fetched first.
+    UnknownEpoch,
     /// The certified pages for this block are no ledger.
     Unsound(Box<Header>),
 }
@@ -40,7 +42,7 @@ impl Work {
         match self {
             Self::Hash(snapshot, earlier, retired) => {
                 drop(retired);
-                Done::Hashed(Arc::new(Image::after(earlier.as_deref(), *snapshot)))
+                Done::Hashed(Arc::new(Image::after(earlier.as_deref(), *snapshot).on(verifier.chain())))
             }
             Self::Certify(attestations) => {
                 attestations.certify(verifier).map_or_else(Done::Forged, |it| Done::Certified(Box::new(it)))
@@ -51,6 +53,7 @@ impl Work {
             Self::Check(from, _) => Done::Forged(vec![from]),
             Self::Restore(manifest, pages, seed) => match restore(verifier.chain(), &manifest, pages, seed) {
                 Ok(ledger) => Done::Restored(Box::new(ledger)),
+                Err(OpeningError::UnknownEpoch) => Done::UnknownEpoch,
                 Err(_) => Done::Unsound(Box::new(manifest.header)),
             },
         }

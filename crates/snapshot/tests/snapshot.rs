@@ -238,3 +238,26 @@ fn bundles_hold_every_page_and_open_only_in_their_own_place() {
         }
     }
 }
+
+#[test]
+fn from_a_reconfiguration_block_on_a_snapshot_opens_only_for_one_who_knows_its_change() {
+    let test = TestChain::new(&[1]);
+    let id = test.chain.id();
+    let approved = test
+        .approve(test.propose(vec![tidewater_chain::Change::Set(tidewater_chain::Parameter::Protocol(2))]));
+    test.chain.extend(test.announce(approved, 129, 129)).unwrap();
+    let mut ledger = Ledger::genesis(&test.chain, test.allocations.iter().copied(), 0).unwrap();
+    for (height, is_announced) in [(128, false), (256, true)] {
+        for slot in ledger.tip().slot + 1..=height {
+            ledger.finalize(&Block::seal(&id, slot, ledger.tip(), 1, Body::default())).unwrap();
+        }
+        let image = Image::new(ledger.snapshot()).on(&test.chain);
+        let opens =
+            |chain: &tidewater_chain::Chain| restore(chain, &image.manifest(), pages(&image), 0).is_ok();
+        assert_eq!(
+            [opens(&test.chain), opens(&test.chain.at_genesis())],
+            [true, !is_announced],
+            "at {height}"
+        );
+    }
+}

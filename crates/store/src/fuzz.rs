@@ -21,6 +21,7 @@ pub fn decode(bytes: &[u8]) -> usize {
             Entry::decode(bytes).is_some(),
             decode_transfers(bytes).last().is_some(),
             unseal::<Position>(SEED, bytes).is_some(),
+            unseal::<Vec<tidewater_chain::EpochRecord>>(SEED, bytes).is_some(),
             unseal::<Row>(SEED, bytes).is_some(),
             unseal::<Page>(SEED, bytes).is_some(),
             unseal::<Checkpoint>(SEED, bytes).is_some(),

@@ -5,7 +5,7 @@ use std::collections::BTreeMap;
 use std::ops::Range;
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use tidewater_chain::{BlockId, Header, Height, PartId, Slot, Timeline};
+use tidewater_chain::{BlockId, Chain, EpochRecord, Header, Height, PartId, Slot, Timeline};
 
 /// The most that one record may take up. A full block's transfers fit.
 pub const MAX_RECORD_BYTES: usize = 1 << 22;
@@ -119,4 +119,18 @@ pub fn recovered<T>(
     blocks
         .into_iter()
         .filter(move |(block, _)| block.slot > decided || timeline.takes_transfers(tip, block.slot))
+}
+
+/// Adds `record` to the `kept` ones, and drops what is not needed beyond the final `tip`.
+pub fn add_epoch_record(chain: &Chain, tip: &Header, kept: &mut Vec<EpochRecord>, record: EpochRecord) {
+    kept.retain(|it| match it {
+        // The chain may know of a proof that is yet to be written.
+        EpochRecord::Change(change) if change.epoch <= chain.latest_epoch().number => {
+            !matches!(record, EpochRecord::End(_))
+        }
+        EpochRecord::Change(change) => change.may_yet_be_final(chain, tip),
+        EpochRecord::Proof(_) => true,
+        EpochRecord::End(_) => !matches!(record, EpochRecord::End(_)),
+    });
+    kept.push(record);
 }

@@ -72,6 +72,12 @@ impl Context {
         self.chain.timeline().distance(self.tip_slot, slot)
     }
 
+    /// Whether a reconfiguration block in `slot` is made here yet. It is as near as one with transfers, and the epoch has a final block.
+    pub(crate) fn may_announce_in(&self, slot: Slot) -> bool {
+        tidewater_chain::first_of_epoch(slot) == tidewater_chain::first_of_epoch(self.tip_slot)
+            && self.chain.timeline().takes_transfers(self.tip_slot, slot)
+    }
+
     pub(crate) fn leader(&self, window: Window) -> ValidatorId {
         self.chain.leader(window.first())
     }

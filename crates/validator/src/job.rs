@@ -96,6 +96,8 @@ pub enum Job {
     Finality(ValidatorId, Box<Finality>),
     /// Hash, certify or restore a snapshot.
     Snapshot(tidewater_snapshot::Work),
+    /// Check a proposal, an epoch change or a proof of either kind.
+    Epoch(Box<crate::EpochCheck>),
 }
 
 /// What came of a [`Job`].
@@ -132,6 +134,8 @@ pub enum Outcome {
     Finality(ValidatorId, Option<Box<Finality>>),
     /// For the snapshots.
     Snapshot(tidewater_snapshot::Done),
+    /// For the boundary.
+    Epoch(Box<crate::EpochChecked>),
 }
 
 impl Job {
@@ -147,6 +151,7 @@ impl Job {
             }
             Self::Signatures(_) | Self::Finality(..) => Lane::Background,
             Self::Snapshot(_) => Lane::Snapshots,
+            Self::Epoch(_) => Lane::Workers,
         }
     }
 
@@ -175,6 +180,7 @@ impl Job {
             | Self::Encode { .. }
             | Self::Hash(..)
             | Self::Finality(..)
+            | Self::Epoch(_)
             | Self::Snapshot(_) => None,
         }
     }
@@ -216,6 +222,7 @@ impl Job {
             Self::Finality(from, finality) => {
                 Outcome::Finality(from, finality.verify(verifier).is_ok().then_some(finality))
             }
+            Self::Epoch(check) => Outcome::Epoch(Box::new(check.run(verifier))),
             Self::Snapshot(work) => Outcome::Snapshot(work.run(verifier)),
         }
     }
@@ -279,6 +286,7 @@ impl std::fmt::Debug for Job {
             Self::Forwarded(transfers) => write!(f, "Forwarded({} transfers)", transfers.len()),
             Self::Finality(from, finality) => write!(f, "Finality({:?} from {from})", finality.block()),
             Self::Snapshot(work) => work.fmt(f),
+            Self::Epoch(_) => write!(f, "Epoch"),
         }
     }
 }

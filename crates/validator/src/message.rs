@@ -123,6 +123,8 @@ pub enum Message {
     Suspect(Slot, Box<VoteSignature>),
     /// The pre-votes of 60% of the stake against that window, summed. Anyone may pass it on.
     Suspected(Slot, Box<Aggregate>),
+    /// About epochs.
+    Epoch(crate::EpochMessage),
 }
 
 /// A [`Seal`] as it travels. With the header, one who lacks the block can ask for its transfers at once.
@@ -261,6 +263,7 @@ pub struct Welcome {
     /// The highest slot with any certificate.
     pub certified: Slot,
     /// The highest slot in which the sender has cast a notar vote, if it is not yet final. This one is not proven.
+    /// It is at least the slot before the first of the sender's epoch, so an answer of one epoch never counts in another.
     pub voted: Slot,
     /// Whether the sender's own start is behind it. Until then its disk may be old, and its claims too low.
     pub voting: bool,
@@ -311,6 +314,24 @@ impl Message {
         }
     }
 
+    /// The epoch that it speaks of, or that its sender is in, if it shows one. A boundary block stands in the slot before the next
+    /// epoch's first, so a claim of how far the sender has come is judged by the slot after it.
+    pub(crate) fn epoch(&self) -> Option<u64> {
+        let slot = match self {
+            Self::Votes(votes) => votes.first()?.vote.slot(),
+            Self::Certificate(certificate) => certificate.claim.slot(),
+            Self::Finality(finality) => finality.certificates()[0].claim.slot(),
+            Self::Snapshot(tidewater_snapshot::Message::Certificate(it)) => it.manifest.header.slot,
+            Self::Ask(ask) => ask.finalized.saturating_add(1),
+            Self::Hello(hello) => hello.certified.checked_add(1)?,
+            Self::Welcome(welcome) => welcome.voted.saturating_add(1),
+            &Self::Returning(slot) | &Self::WantOneRound(slot) | &Self::SpeakUp(slot) => slot,
+            &Self::Suspect(slot, _) | &Self::Suspected(slot, _) => slot,
+            _ => self.seal()?.header.slot,
+        };
+        Some(tidewater_chain::epoch_of(slot))
+    }
+
     /// The bytes to send.
     pub fn encode(&self) -> Bytes {
         let mut bytes = Vec::with_capacity(self.size());
@@ -347,6 +368,8 @@ impl Message {
             Self::Block(BlockReply::Busy { .. }) => Priority::Live,
             Self::RepairedPiece(_) | Self::Block(_) | Self::Finality(_) | Self::Archive(_) => Priority::Bulk,
             Self::Snapshot(message) => message.priority(),
+            Self::Epoch(crate::EpochMessage::End(_)) => Priority::Urgent,
+            Self::Epoch(_) => Priority::Live,
         }
     }
 }

@@ -17,6 +17,10 @@ pub enum Note {
     Fenced(Slot),
     /// It has trusted its log instead, and votes and leads from this slot on.
     Resumed(Slot),
+    /// This epoch has begun here.
+    Activated(tidewater_chain::EpochNumber),
+    /// Its keys have left the committee, and its peers no longer listen to it.
+    Retired,
     /// Clients brought these transfers. A sample: only ids whose first byte is below 4.
     Submitted(Vec<TransferId>),
     /// These left for a leader. The same sample.

@@ -44,6 +44,12 @@ impl<'a> View<'a> {
         self.blocks.ledger()
     }
 
+    /// The slot of the block that we expect to end the epoch in play, once we have executed it.
+    pub(crate) fn boundary_slot(self) -> Option<tidewater_chain::Slot> {
+        let slot = self.blocks.held().announcements.boundary()?;
+        (slot >= self.votor().first_slot() && !self.consensus.is_doubtful(slot)).then_some(slot)
+    }
+
     /// See [`Consensus::next_live_window`].
     pub(crate) fn next_live_window(self, cx: &Context, window: Window) -> Window {
         self.consensus.next_live_window(cx, self.peers, window)

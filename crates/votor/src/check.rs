@@ -1,7 +1,7 @@
 //! Signature checks, as jobs that run away from the voting.
 
 use tidewater_chain::{
-    Aggregate, Certificate, Evidence, SignedVote, ValidatorId, Verified, Verifier, Vote, VoteSignature,
+    Aggregate, Certificate, Evidence, SignedVote, Slot, ValidatorId, Verified, Verifier, Vote, VoteSignature,
 };
 
 type Signed = (ValidatorId, VoteSignature);
@@ -26,7 +26,14 @@ enum Task {
 
 /// The result of a [`Check`].
 #[derive(Debug, Clone)]
-pub struct Checked(pub(crate) Finding);
+pub struct Checked(pub(crate) Finding, Slot);
+
+impl Checked {
+    /// The slot that it is about, which says whose Votor it is for.
+    pub fn slot(&self) -> Slot {
+        self.1
+    }
+}
 
 #[derive(Debug, Clone)]
 pub(crate) enum Finding {
@@ -79,7 +86,12 @@ impl Check {
 
     /// Does the work: one or two pairings, unless somebody lied.
     pub fn run(self, verifier: &dyn Verifier) -> Checked {
-        Checked(match self.0 {
+        let slot = match &self.0 {
+            Task::Votes { vote, .. } | Task::Search { vote, .. } => vote.slot(),
+            Task::Certificate { certificate, .. } => certificate.claim.slot(),
+            Task::Conflict { votes, .. } => votes[0].vote.slot(),
+        };
+        let finding = match self.0 {
             Task::Votes { vote, mut verified, unchecked } => {
                 let sifted = sift(verifier, vote, unchecked);
                 verified.extend(sifted.verified);
@@ -93,7 +105,8 @@ impl Check {
                 let evidence = Evidence::Votes { voter, votes };
                 Finding::Conflict { voter, evidence: evidence.verify(verifier).is_ok().then_some(evidence) }
             }
-        })
+        };
+        Checked(finding, slot)
     }
 }
 

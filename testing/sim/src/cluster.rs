@@ -4,8 +4,8 @@ use std::sync::{Arc, LazyLock};
 
 use tidewater_chain::testing::{TestChain, account_key, validator_keys};
 use tidewater_chain::{
-    Accounts, Address, Allocation, Chain, Genesis, KeySigner, Member, Parameters, Payment, Signer, Transfer,
-    ValidatorId, Verifier,
+    Accounts, Address, Allocation, Chain, Entry, EpochRecord, Genesis, KeySigner, Member, Parameters,
+    Payment, Signer, Transfer, ValidatorId, Verifier,
 };
 
 use super::crypto::{StandInSigner, StandInVerifier, sign_payment};
@@ -38,7 +38,12 @@ impl Cluster {
         let mut allocations = TEMPLATE.allocations[..ACCOUNTS].to_vec();
         allocations[RICH_ACCOUNTS..].iter_mut().for_each(|poor| poor.balance = POOR_BALANCE);
         allocations.extend(plan.has_pile().then(|| TEMPLATE.allocations[SPENDTHRIFT]));
-        let members = TEMPLATE.chain.genesis().validators.iter().zip(&plan.stakes);
+        let members = TEMPLATE
+            .chain
+            .genesis()
+            .validators
+            .iter()
+            .zip(plan.succession.as_ref().map_or(&plan.stakes, |it| &it.founders));
         let genesis = Genesis {
             protocol: plan.protocol,
             name: format!("sim-{}", plan.seed),
@@ -55,9 +60,34 @@ impl Cluster {
             accounts: Accounts::of(allocations.iter().copied()).expect("the supply is small"),
         };
         let chain = Arc::new(Chain::reopen(genesis).expect("a plan's stakes are sound"));
-        let verifier: Arc<dyn Verifier> =
-            if plan.real_signatures { chain.clone() } else { Arc::new(StandInVerifier(chain.clone())) };
+        let verifier = verifier_on(&chain, plan.real_signatures);
         Self { chain, verifier, allocations, real_signatures: plan.real_signatures }
+    }
+
+    /// The cluster as one process has it, who knows only the epochs of its `log`. A newcomer has asked its sources for more.
+    pub(super) fn as_known_to(&self, id: ValidatorId, log: &[EpochRecord]) -> Self {
+        let chain = Arc::new(self.chain.at_genesis());
+        chain.restore_epochs(log).expect("the validator wrote them");
+        if !chain.epochs().any(|it| it.committee.contains(id)) {
+            self.tell(&chain);
+        }
+        Self {
+            verifier: verifier_on(&chain, self.real_signatures),
+            chain,
+            allocations: self.allocations.clone(),
+            ..*self
+        }
+    }
+
+    /// Gives `other` the epochs that it lacks.
+    pub(super) fn tell(&self, other: &Chain) {
+        for epoch in self.chain.epochs().skip(other.epochs().count()) {
+            other.add_epoch(epoch.clone()).expect("there is one chain");
+        }
+    }
+
+    pub(super) fn entry(&self, validator: usize) -> Entry {
+        TEMPLATE.chain.genesis().validators[validator].entry.clone()
     }
 
     pub(super) fn signer(&self, validator: ValidatorId) -> Arc<dyn Signer> {
@@ -87,4 +117,8 @@ impl Cluster {
             false => sign_payment(payment),
         }
     }
+}
+
+fn verifier_on(chain: &Arc<Chain>, has_real_signatures: bool) -> Arc<dyn Verifier> {
+    if has_real_signatures { chain.clone() } else { Arc::new(StandInVerifier(chain.clone())) }
 }

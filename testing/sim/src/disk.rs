@@ -4,14 +4,16 @@
 //! Two are left out. The store syncs unasked when much is waiting, and here a power cut may take all of that too. And it keeps
 //! only so much evidence, which no validator reads back.
 
+use std::cell::LazyCell;
 use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
 use std::sync::Arc;
 
 use rand::Rng;
 use tidewater_chain::{
-    Batch, Block, BlockId, Body, Certificate, Chain, Evidence, Finality, Hash, Header, Height, Manifest,
-    PartId, Record, Recovered, SignedVote, SigningState, Slot, TRANSFER_BYTES,
+    Batch, Block, BlockId, Body, Certificate, Chain, EpochRecord, Evidence, Finality, Hash, Header, Height,
+    Manifest, PartId, Record, Recovered, SignedVote, SigningState, Slot, TRANSFER_BYTES, epoch_of,
+    first_of_epoch,
 };
 use tidewater_ledger::{Ledger, Snapshot};
 use tidewater_snapshot::{Image, restore};
@@ -41,6 +43,8 @@ pub(super) enum Entry {
     Leading(Slot),
     Fence(Slot),
     Revocation,
+    /// The store keeps these twice, in files of their own, so no damage touches them.
+    Epoch(EpochRecord),
     DroppedBelow(Height),
     /// The chain goes on from this snapshot, which is kept as pages.
     Leap(Arc<(Manifest, Vec<Vec<u8>>)>),
@@ -263,6 +267,7 @@ impl Disk {
             Record::Leading(slot) => Entry::Leading(slot),
             Record::Fence(slot) => Entry::Fence(slot),
             Record::Trust => return Ok(()),
+            Record::Epoch(record) => Entry::Epoch(record),
             Record::Revocation => Entry::Revocation,
             Record::Evidence(evidence) => {
                 self.evidence.push(evidence);
@@ -385,7 +390,7 @@ impl Disk {
                 None => self.log.truncate(place.max(1)),
             },
             Mishap::Empty => (self.log, self.shelf) = Default::default(),
-            Mishap::Damaged if place < length => {
+            Mishap::Damaged if place < length && !matches!(self.log[place], Entry::Epoch(_)) => {
                 // A record's head says whether it was a pledge. If that survives and says no, the log keeps its fence.
                 let is_harmless = !self.log[place].is_pledge() && rng.random();
                 self.log[place] = if is_harmless { Entry::Gap } else { Entry::Hole };
@@ -468,6 +473,35 @@ impl Disk {
         }
     }
 
+    pub(super) fn epochs(&self) -> Vec<EpochRecord> {
+        let (mut kept, mut tip, chain) =
+            (Vec::new(), Header::GENESIS, LazyCell::new(|| self.chain.at_genesis()));
+        for entry in &self.log {
+            match entry {
+                Entry::Final(id, _) => tip = self.blocks.get(id).map_or(tip, |it| *it.0.header()),
+                Entry::Epoch(record) if !kept.contains(record) => {
+                    chain.restore_epochs(std::slice::from_ref(record)).expect("they are in order");
+                    retention::add_epoch_record(&chain, &tip, &mut kept, record.clone());
+                }
+                _ => {}
+            }
+        }
+        kept
+    }
+
+    /// Whether a restart would know that the epoch before that of `slot` has ended.
+    pub(super) fn has_begun_epoch_of(&self, slot: Slot) -> bool {
+        let ends = |entry: &Entry| match entry {
+            Entry::Epoch(EpochRecord::End(end)) => end.epoch() + 1 >= epoch_of(slot),
+            Entry::Final(id, _) => self.chain.timeline().next(id.slot) >= first_of_epoch(slot),
+            Entry::Leap(snapshot) => {
+                self.chain.timeline().next(snapshot.0.header.slot) >= first_of_epoch(slot)
+            }
+            _ => false,
+        };
+        epoch_of(slot) == 0 || self.log[..self.synced].iter().rev().any(ends)
+    }
+
     /// What the log alone says.
     pub(super) fn recover(&self) -> Recovered {
         let tip = self.tip().slot;
@@ -475,6 +509,7 @@ impl Disk {
         let upgradable = recent.iter().filter(|it| !matches!(it.finality, Some(Finality::OneRound(_))));
         let mut recovered = Recovered {
             fence: self.fence(),
+            epochs: self.epochs(),
             upgradable: upgradable.map(|it| *it.block.header()).collect(),
             finality: self.finals.last().and_then(|tip| tip.finality.clone()),
             blocks: self.unsettled().map(|(_, block)| block.clone()).collect(),

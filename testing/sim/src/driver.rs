@@ -37,6 +37,7 @@ impl World<'_> {
                 self.handle(index, Event::Synced(sync))
             }
             Input::Event(event) => self.handle(index, *event),
+            Input::Archive(_) if self.plan.succession.is_some() => Ok(()),
             Input::Archive(errand) => self.archive(index, *errand),
         }
     }
@@ -55,6 +56,8 @@ impl World<'_> {
         if let Message::Archive(message) = message {
             return self.archive(index, Errand::Message(from, message.clone()));
         }
+        let stifled = self.stifle(from, host.id, message);
+        let message = stifled.as_ref().unwrap_or(message);
         if host.honest {
             self.oracle.on_delivery(host.id, from, message);
             if !self.bear_false_witness(index, message)? {
@@ -127,6 +130,9 @@ impl World<'_> {
         if matches!(command, Command::Final { .. }) && self.hosts[index].commit_time > 0 {
             self.pause(index, self.free_at(index) + self.hosts[index].commit_time);
         }
+        if let Command::Write(record) = &command {
+            self.watch_epochs(record)?;
+        }
         let host = &mut self.hosts[index];
         match command {
             Command::Send { to, messages, .. } => self.send(index, to.as_slice(), messages)?,
@@ -134,7 +140,8 @@ impl World<'_> {
                 if host.honest {
                     self.oracle.on_job(&job);
                 }
-                let outcome = self.workers.run(job, &*self.cluster.verifier, self.plan.real_decoding)?;
+                let verifier = host.process.as_ref().map_or(&self.cluster.verifier, |it| &it.verifier);
+                let outcome = self.workers.run(job, &**verifier, self.plan.real_decoding)?;
                 self.answer(index, Event::Done(outcome));
             }
             Command::Urge(_) => {}

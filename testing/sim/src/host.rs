@@ -4,7 +4,7 @@ use std::rc::Rc;
 use std::sync::Arc;
 
 use rand::Rng;
-use tidewater_chain::{Batch, Recovered, ValidatorId};
+use tidewater_chain::{Batch, Recovered, ValidatorId, Verifier};
 use tidewater_ledger::Ledger;
 use tidewater_validator::{Event, Machine, Message, Setup, Status, Time, Validator};
 
@@ -36,6 +36,7 @@ pub(super) enum Input {
 
 pub(super) struct Process {
     pub(super) machine: Box<dyn Machine>,
+    pub(super) verifier: Arc<dyn Verifier>,
     pub(super) archiver: Archiver,
     started_at: Micros,
     /// What came while it was paused.
@@ -85,6 +86,8 @@ impl Host {
         cluster: &Cluster,
         rng: &mut impl Rng,
     ) -> Recovered {
+        let own = plan.succession.as_ref().map(|_| cluster.as_known_to(self.id, &self.disk.epochs()));
+        let cluster = own.as_ref().unwrap_or(cluster);
         let Cluster { chain, verifier, allocations, .. } = cluster;
         let ledger = Ledger::genesis(chain, allocations.clone(), rng.random()).expect("they are the chain's");
         let ledger = self.disk.replay(chain, ledger);
@@ -116,7 +119,9 @@ impl Host {
         };
         self.process = Some(Process {
             machine,
-            archiver: Archiver::new(plan, cluster, self.id, self.life),
+            verifier: verifier.clone(),
+            // The archive knows only the genesis committee, so it does not run where that changes.
+            archiver: Archiver::new(plan, cluster, if own.is_some() { 0 } else { self.id }, self.life),
             started_at: now,
             backlog: Vec::new(),
             crash_after_commands: None,

@@ -24,11 +24,13 @@ pub mod forecast;
 mod host;
 mod meter;
 mod network;
+mod operators;
 mod oracle;
 mod paths;
 mod plan;
 mod shelf;
 mod source;
+mod succession;
 #[cfg(test)]
 mod tests;
 mod trace;

@@ -28,6 +28,7 @@ impl Paths {
             (!plan.doomed.is_empty(), "plan: some stay down"),
             (plan.is_schism, "plan: a schism"),
             (plan.is_join, "plan: a join"),
+            (plan.succession.is_some(), "plan: the committee changes"),
             (!plan.sources.is_empty(), "plan: a follower"),
             (plan.sync_time > 0, "plan: slow disks"),
             (plan.commit_time > 0, "plan: final blocks take time"),

@@ -12,6 +12,7 @@ use tidewater_validator::Tuning;
 
 use super::faults::Fault;
 use super::source::Source;
+use super::succession::Succession;
 use super::wall_clocks::WallClocks;
 use super::{HostId, MS, Micros, SECOND};
 
@@ -32,7 +33,9 @@ pub(super) struct Plan {
     pub(super) seed: u64,
     /// The chain's id binds it, so it also changes who leads.
     pub(super) protocol: u16,
+    /// If the committee changes, those of the last, with none for the keys that have left by then.
     pub(super) stakes: Vec<Stake>,
+    pub(super) succession: Option<Succession>,
     pub(super) relay_cap_percent: Option<u32>,
     pub(super) least_balance: u64,
     pub(super) replay_window: Height,
@@ -89,6 +92,7 @@ impl Plan {
             seed,
             protocol: 1,
             stakes,
+            succession: None,
             relay_cap_percent: None,
             least_balance: 1,
             replay_window: DEFAULT_REPLAY_WINDOW,
@@ -117,6 +121,18 @@ impl Plan {
             is_join: false,
             is_crawl: false,
         }
+    }
+
+    /// A healthy cluster whose committee changes. The healing comes when all changes should have passed.
+    pub(super) fn changing(seed: u64, succession: Succession, replay_window: Height) -> Self {
+        let stakes = succession.stakes().pop().expect("there are founders");
+        let heal_at = succession.changes.len() as Micros * (replay_window * 5 * 400 * MS + 10 * SECOND);
+        Self { protocol: 2, replay_window, heal_at, succession: Some(succession), ..Self::calm(seed, stakes) }
+    }
+
+    /// The number of the last epoch.
+    pub(super) fn last_epoch(&self) -> u32 {
+        self.succession.as_ref().map_or(0, |it| it.changes.len() as u32)
     }
 
     /// In half the seeds one who lacks more blocks than it retains still fetches them, so that the archive has to feed it.

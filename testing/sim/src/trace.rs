@@ -2,7 +2,7 @@
 
 use tidewater_chain::{Record, SliceHeader};
 use tidewater_rotor::{BlockReply, Contents};
-use tidewater_validator::{Command, Counter, Event, Job, Message, Note};
+use tidewater_validator::{Command, Counter, EpochMessage, Event, Job, Message, Note};
 
 fn slice(header: &SliceHeader) -> String {
     format!("{}.{}{} {:?}", header.slot, header.index, if header.last { " last" } else { "" }, header.root)
@@ -22,6 +22,8 @@ fn message(message: &Message) -> Option<String> {
         }
         Message::Finality(finality) => format!("Finality({:?})", finality.block()),
         Message::Forward { number, transfers } => format!("Forward({number}, {} transfers)", transfers.len()),
+        Message::Epoch(EpochMessage::End(end)) => format!("End({})", end.boundary.slot),
+        Message::Epoch(EpochMessage::Part { document, index, .. }) => format!("Part({document:?}, {index})"),
         other => format!("{other:?}"),
     })
 }

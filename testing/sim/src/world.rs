@@ -21,6 +21,7 @@ use super::host::{Host, Input};
 use super::network::Network;
 use super::oracle::{Oracle, Verdict, require};
 use super::plan::{Blunder, Plan};
+use super::succession::Operators;
 use super::withholding::Withholding;
 use super::workers::Workers;
 use super::{HostId, MS, Micros, SECOND};
@@ -69,6 +70,7 @@ pub(super) struct World<'a> {
     pub(super) commands: Vec<Command>,
     pub(super) clients: Clients,
     pub(super) follower: Option<Follower>,
+    pub(super) operators: Operators,
 }
 
 impl<'a> World<'a> {
@@ -110,6 +112,7 @@ impl<'a> World<'a> {
             commands: Vec::new(),
             clients: Clients::default(),
             follower,
+            operators: Operators::default(),
         }
     }
 
@@ -189,7 +192,7 @@ impl<'a> World<'a> {
             }
         }
         self.confirm_disks()?;
-        self.ask_archive()?;
+        if self.plan.succession.is_some() { self.operate() } else { self.ask_archive() }?;
         let honest = self.hosts.iter().filter(|host| host.honest);
         let running: Vec<_> = honest.filter_map(|host| Some((host.validator()?, &host.disk))).collect();
         let mut idle_liars = 0;
@@ -319,6 +322,7 @@ impl<'a> World<'a> {
 
     pub(super) fn restart(&mut self, index: HostId, mishap: Option<Mishap>) -> Verdict {
         match &self.hosts[index].process {
+            _ if self.is_kept_down(index) => return Ok(()),
             Some(process) if process.crash_after_commands.is_none() => return Ok(()),
             Some(_) => self.crash(index)?,
             None => {}
@@ -340,7 +344,9 @@ impl<'a> World<'a> {
         });
         let recovered = host.start(self.now, self.plan, self.cluster, &mut self.rng);
         self.ticks[index] = host.next_tick();
-        self.plan_turn(index);
+        if self.plan.succession.is_none() {
+            self.plan_turn(index);
+        }
         let host = &self.hosts[index];
         if let Some(validator) = host.validator().filter(|_| host.honest) {
             let others = self.hosts.iter().filter(|other| other.honest && other.id != host.id);

@@ -56,6 +56,11 @@ impl Barrier {
         }
     }
 
+    /// A round that is under way begins again, among the new committee.
+    pub(crate) fn begin_epoch(&mut self) {
+        self.waiting = self.waiting.or(self.round.take().map(|round| round.ticket));
+    }
+
     pub(crate) fn on_welcome(&mut self, from: ValidatorId, welcome: &Welcome) {
         // One that does not vote yet may be on an old disk.
         if let Some(round) = self.round.as_mut().filter(|it| it.nonce == welcome.nonce && welcome.voting) {

@@ -4,7 +4,8 @@ use std::collections::{BTreeMap, VecDeque};
 use std::sync::Arc;
 
 use tidewater_chain::{
-    Batch, Block, BlockId, Claim, Finality, Header, PartId, Record, SliceHeader, Slot, Window,
+    Batch, Block, BlockId, BlockKind, Claim, EpochChange, EpochRecord, Finality, Header, PartId, Record,
+    SliceHeader, Slot, Window,
 };
 use tidewater_ledger::{Ledger, Rejection};
 use tidewater_rotor::Contents;
@@ -115,7 +116,11 @@ impl Executor {
     /// Returns the block, if one came of it.
     fn advance_incoming(&mut self, cx: &mut Context, slot: Slot) -> Option<Arc<Block>> {
         let incoming = self.incoming.get_mut(&slot)?;
-        let Made { block, draft, parts } = incoming.advance(cx, slot, &self.ledger, &self.held)?;
+        let made = incoming.advance(cx, slot, &self.ledger, &self.held);
+        if let Some(header) = incoming.announcement() {
+            self.held.announcements.require(&cx.chain, header);
+        }
+        let Made { block, draft, parts } = made?;
         cx.effects.write(Record::Block { header: *block.header(), parts });
         self.ledger.insert(draft, &block);
         self.on_executed(cx, &block);
@@ -167,6 +172,7 @@ impl Executor {
 
     fn on_executed(&mut self, cx: &mut Context, block: &Block) {
         cx.effects.note(Note::Executed(block.id()));
+        self.held.announcements.on_executed(&cx.chain, block.id(), block.header());
         self.outputs.push_back(Output::Executed { block: block.id(), parent: block.header().parent });
     }
 
@@ -188,18 +194,82 @@ impl Executor {
     fn execute_whole(&mut self, cx: &mut Context, block: &Arc<Block>) {
         let (header, body) = (block.header(), block.body());
         let Some(mut draft) = self.ledger.begin(header.parent) else { return };
-        let is_on_time =
-            |parent| header.time == cx.chain.time_after(&parent, header.slot, header.time.leader_ms);
-        let valid = draft.height() == header.height
+        let parent = self.held.executed_header(self.ledger.tip(), header.parent);
+        let Some(is_allowed) =
+            parent.map_or(Some(false), |it| self.held.announcements.allows(&cx.chain, &it, header))
+        else {
+            self.held.announcements.require(&cx.chain, header);
+            return;
+        };
+        let follows = |parent| {
+            draft.height() == header.height
+                && header.time == cx.chain.time_after(&parent, header.slot, header.time.leader_ms)
+        };
+        let valid = is_allowed
             && header.parent.slot < header.slot
             && body.ids().len() <= cx.chain.block_limit(header.slot)
-            && self.held.executed_header(self.ledger.tip(), header.parent).is_some_and(is_on_time)
+            && (header.kind() == BlockKind::Suffix || parent.is_some_and(follows))
             && self.ledger.apply_all(&mut draft, body.ids(), body.transfers(), []).is_ok();
         self.held.set_standing(block.id(), if valid { Standing::Executed } else { Standing::Invalid });
         if valid {
             self.ledger.insert(draft, block);
             self.outputs.push_back(Output::BlockSeen(block.clone()));
             self.on_executed(cx, block);
+        }
+    }
+}
+
+/// Around a boundary.
+impl Executor {
+    /// Takes a change whose approvals are good. It is logged before any vote for a block that announces it.
+    pub(crate) fn on_change(&mut self, cx: &mut Context, change: Arc<EpochChange>) {
+        if self.held.announcements.add(change.hash(&cx.chain.id()), change.clone()) {
+            cx.effects.write(Record::Epoch(EpochRecord::Change(change)));
+        }
+        self.on_changes(cx);
+    }
+
+    /// Takes back one that is in the log.
+    pub(crate) fn restore_change(&mut self, cx: &mut Context, change: Arc<EpochChange>) {
+        self.held.announcements.add(change.hash(&cx.chain.id()), change);
+        self.on_changes(cx);
+    }
+
+    /// Goes on with the blocks whose change is here by now.
+    pub(crate) fn on_changes(&mut self, cx: &mut Context) {
+        for block in self.held.announcements.take_ready(&cx.chain) {
+            if let Some((_, Standing::Signed)) = self.held.get(block) {
+                self.held.set_standing(block, Standing::Signed);
+            }
+        }
+        self.execute_waiting(cx);
+    }
+
+    /// Says whether the change that a final block names is here, and has it fetched if not.
+    pub(crate) fn require_change(&mut self, cx: &Context, header: &Header) -> bool {
+        self.held.announcements.require(&cx.chain, header)
+    }
+
+    /// To be called on every tick.
+    pub(crate) fn forget_changes(&mut self, cx: &Context) {
+        let mut announcements = std::mem::take(&mut self.held.announcements);
+        let is_wanted = |block: BlockId| {
+            self.held.get(block).is_some() || self.incoming(block.slot).is_some_and(Incoming::is_open)
+        };
+        announcements.forget(&cx.chain, self.ledger.tip(), is_wanted);
+        self.held.announcements = announcements;
+    }
+
+    /// `boundary` has ended its epoch. Until certificates prove it here, it counts as notarized and not as final.
+    pub(crate) fn on_ended(&mut self, cx: &mut Context, boundary: BlockId) {
+        self.held.on_ended(boundary);
+        self.on_notarized(cx, boundary);
+    }
+
+    pub(super) fn repeat_executed(&mut self, from: Slot) {
+        for block in Vec::from_iter(self.ledger.blocks().take_while(|it| it.slot >= from)).into_iter().rev() {
+            let parent = self.held.header(block).filter(|_| self.held.is_executed(block)).map(|it| it.parent);
+            self.outputs.extend(parent.map(|parent| Output::Executed { block, parent }));
         }
     }
 }

@@ -3,6 +3,7 @@
 //! The [`Receiver`] relays pieces, and has slices rebuilt from them. The [`Executor`] makes blocks of the slices, and keeps
 //! the ledger. The [`Resolver`] fetches the blocks that votes have named and no slices have brought, and hands them to it.
 
+mod announcements;
 mod early;
 mod executor;
 mod held;
@@ -21,6 +22,7 @@ use tidewater_ledger::Ledger;
 use tidewater_rotor::{BlockReply, Relays};
 use tidewater_votor::Votor;
 
+pub(crate) use self::announcements::Successor;
 pub(crate) use self::early::Arrival;
 use self::executor::Executor;
 use self::held::Held;
@@ -71,6 +73,12 @@ impl Blocks {
             executor: Executor::new(cx, ledger, logged),
             resolver: Resolver::new(cx),
         }
+    }
+
+    /// Turns to the pieces of the epoch that begins with `first_slot`, and says again which of its blocks are executed.
+    pub(crate) fn begin_epoch(&mut self, cx: &mut Context, committee: &Committee, first_slot: Slot) {
+        self.receiver = Receiver::new(cx, committee, &cx.relays(committee));
+        self.executor.repeat_executed(first_slot);
     }
 
     pub(crate) fn poll(&mut self) -> Option<Output> {

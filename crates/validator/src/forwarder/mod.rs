@@ -9,7 +9,9 @@ use std::collections::BTreeMap;
 use std::ops::RangeInclusive;
 use std::time::Duration;
 
-use tidewater_chain::{Batch, Block, Committee, Height, Slot, Transfer, TransferId, ValidatorId, Window};
+use tidewater_chain::{
+    Batch, Block, Committee, Height, Slot, Transfer, TransferId, ValidatorId, Window, epoch_of,
+};
 use tidewater_ledger::{Forwarded, Ledger};
 
 use self::courier::Courier;
@@ -33,8 +35,12 @@ impl Forwarder {
         Self {
             outbox: Outbox::new(seed),
             courier: Courier::new(committee.size(), cx.full_block(), cx.timing, first_number),
-            validators: committee.size(),
+            validators: committee.count(),
         }
+    }
+
+    pub(crate) fn begin_epoch(&mut self, committee: &Committee) {
+        self.validators = committee.count();
     }
 
     pub(crate) fn pending(&self) -> usize {
@@ -176,14 +182,20 @@ impl Forwarder {
     pub(crate) fn review(&mut self, cx: &mut Context, view: View) {
         let target = target(cx, view);
         let (mut standing, mut over) = (BTreeMap::new(), BTreeMap::new());
+        let end_of = |slot| {
+            let expected = view.boundary_slot().filter(|&it| epoch_of(it) == epoch_of(slot));
+            cx.chain.timeline().end_of(epoch_of(slot)).or(expected)
+        };
         // A block that was begun beyond a window that we had given up too soon is not worth waiting for.
         let may_stand = |slot| {
-            let is_near = (cx.tip_slot + 1..=target.last()).contains(&slot);
+            let is_near = (cx.tip_slot + 1..=target.last()).contains(&slot)
+                && end_of(slot).is_none_or(|end| slot <= end);
             is_near && *standing.entry(slot).or_insert_with(|| !view.consensus.is_doubtful(slot))
         };
         // That the chain has gone on is not enough: if its blocks are late in reaching us, all would seem left out.
         let is_over = |window: Window| {
             window.last() <= cx.tip_slot
+                || end_of(window.last()).is_some()
                 || is_lost(view, window)
                 || view.blocks.held().in_slot(window.last()).next().is_some()
         };
@@ -220,6 +232,11 @@ impl Forwarder {
 
 /// The window for which to send a transfer now: the one being built, unless it might arrive too late for that.
 fn target(cx: &Context, view: View) -> Window {
+    // Nothing after a boundary block pays. The next epoch's first leader keeps what comes before it has begun.
+    let next = view.boundary_slot().and_then(|slot| cx.chain.epoch_after(slot));
+    if let Some(first) = next.map(|it| Window::of(it.first_slot())).filter(|&it| cx.leader(it) != cx.me) {
+        return first;
+    }
     let is_too_late = |window: Window| {
         let arrival = cx.now + view.peers.one_way(cx, cx.leader(window)) + cx.timing.last_call;
         view.blocks.receiver.due_at(cx, view.peers, window.last()).is_some_and(|end| arrival >= end)

@@ -48,7 +48,11 @@ impl Leader {
     /// Without the record of which windows we had begun, any that the log has claimed may have been.
     pub(crate) fn new(cx: &Context, committee: &Committee, seed: u64, log: &Recovered) -> Self {
         Self {
-            intake: Intake::new(committee.size(), cx.full_block(), seed),
+            intake: Intake::new(
+                cx.chain.epochs().map(|it| it.committee.size()).fold(committee.size(), usize::max),
+                cx.full_block(),
+                seed,
+            ),
             answers: Answers::default(),
             builder: None,
             dealer: Dealer::new(cx.relays(committee)),
@@ -80,6 +84,15 @@ impl Leader {
         if ours.is_none() {
             self.answers = Answers::default();
         }
+    }
+
+    pub(crate) fn expects_transfers(&self) -> bool {
+        self.intake.window().is_some()
+    }
+
+    /// Whether it has a line for `forwarder`. One who has left may still have transfers to see through.
+    pub(crate) fn takes_from(&self, forwarder: ValidatorId) -> bool {
+        self.intake.has_line_for(forwarder)
     }
 
     pub(crate) fn on_forward(
@@ -209,6 +222,11 @@ impl Leader {
             };
             self.builder = Some(self.begin_block(cx, peers, next, close_at, limit).following(cx.now));
         }
+    }
+
+    /// The block that [`Self::go_on`] has just begun is to announce the change with this hash.
+    pub(crate) fn announce(&mut self, change: tidewater_chain::Hash) {
+        self.builder.iter_mut().for_each(|builder| builder.announce(change));
     }
 
     /// Has the log say that we lead those of our windows that are near, from slot `from` on. Returns the one that is ready or

@@ -3,7 +3,7 @@
 use std::collections::VecDeque;
 
 use tidewater_chain::testing::TestChain;
-use tidewater_chain::{Body, Header, SLOTS_PER_EPOCH};
+use tidewater_chain::{Body, Change, Header, Parameter, SLOTS_PER_EPOCH};
 
 use super::*;
 
@@ -11,6 +11,7 @@ use super::*;
 struct Cluster {
     test: TestChain,
     boundary: BlockId,
+    height: u64,
     /// Those that are running.
     validators: Vec<Validator>,
     now: Time,
@@ -19,18 +20,25 @@ struct Cluster {
 }
 
 impl Cluster {
-    /// At the start of `epoch`. Each one before has ended in its second slot.
+    /// Each has the boundary block before `epoch` as its last final block, and knows no more of the end than that.
     fn at_epoch(epoch: u64) -> Self {
-        let boundaries = Vec::from_iter((0..epoch).map(|it| it * SLOTS_PER_EPOCH + 2));
-        let test = TestChain::with_boundaries(&[1; 5], &boundaries);
-        let (chain, first_slot) = (&test.chain, epoch * SLOTS_PER_EPOCH + 1);
-        let boundary =
-            Block::seal(&chain.id(), *boundaries.last().unwrap(), &Header::GENESIS, 1, Body::default());
+        let mut test = TestChain::new(&[1; 5]);
+        let mut genesis = test.chain.genesis().clone();
+        genesis.parameters.replay_window = 4;
+        test.chain = Arc::new(Chain::reopen(genesis).unwrap());
+        (0..epoch).for_each(|_| _ = test.change(vec![Change::Set(Parameter::Protocol(2))]));
+        let (chain, mut parent) = (&test.chain, Header::GENESIS);
+        let blocks = Vec::from_iter((1..chain.latest_epoch().first_height).map(|height| {
+            let slot = chain.epoch_at_height(height).first_slot() + height;
+            let block = Block::seal(&chain.id(), slot, &parent, 1, Body::default());
+            parent = *block.header();
+            block
+        }));
         let log = || Recovered { fence: Some(0), is_anchored: true, ..Recovered::default() };
         let start = |me| {
             let mut ledger = Ledger::genesis(chain, test.allocations.iter().copied(), 0).unwrap();
-            ledger.finalize(&boundary).unwrap();
-            let mut it = Validator::new(Setup {
+            blocks.iter().for_each(|block| ledger.finalize(block).unwrap());
+            Validator::new(Setup {
                 chain: chain.clone(),
                 me,
                 signer: Arc::new(test.signer(me)),
@@ -39,14 +47,17 @@ impl Cluster {
                 recovered: log(),
                 seed: [me as u8; 32],
                 tuning: Tuning::default(),
-            });
-            let committee = chain.committee(first_slot);
-            it.epoch = Epoch::new(&it.cx, committee, first_slot, boundary.id(), &log(), Draws::default());
-            it.blocks.follow_head(&it.cx, it.epoch.consensus.votor());
-            it
+            })
         };
         let validators = (0..5).map(start).collect();
-        Self { boundary: boundary.id(), validators, test, now: Time::ZERO, finals: Default::default() }
+        Self {
+            boundary: parent.id(&chain.id()),
+            height: parent.height,
+            validators,
+            test,
+            now: Time::ZERO,
+            finals: Default::default(),
+        }
     }
 
     /// Hands `event` to validator `to`, and carries out all that follows from it.
@@ -88,13 +99,14 @@ impl Cluster {
 
     /// The epoch's first five blocks, on which all agree. A client submits a transfer as soon as it can.
     fn first_blocks(&mut self) -> Vec<Header> {
+        let height = self.height;
         self.run_until(|status| status.serving);
-        let (id, transfer) = (self.validators[0].id(), self.test.transfer(0, 1, 5, 0, 9));
+        let (id, transfer) = (self.validators[0].id(), self.test.transfer(0, 1, 5, 0, height + 4));
         let batch = Arc::new(Batch::new(&self.test.chain.id(), vec![transfer]));
         self.deliver(id, Event::Submit { ticket: 0, batch });
         self.run_until(|status| {
             assert!(status.serving, "the jump in slots looks like a lag");
-            status.tip.height > 5
+            status.tip.height >= height + 5
         });
         let blocks = |id: ValidatorId| self.finals[usize::from(id)][..5].to_vec();
         assert!(self.validators.iter().all(|it| blocks(it.id()) == blocks(id)));

@@ -39,6 +39,10 @@ impl Presence {
         Self { peers, timing, heard_stake: 0, quorum_since: None, surveyed_at: Time::ZERO, turn: 0 }
     }
 
+    pub(super) fn grow(&mut self, validators: usize) {
+        self.peers.resize(self.peers.len().max(validators), Peer::default());
+    }
+
     pub(super) fn hear(&mut self, now: Time, peer: ValidatorId) {
         let peer = &mut self.peers[usize::from(peer)];
         // One that has been away could not have answered.

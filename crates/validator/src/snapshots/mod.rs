@@ -47,6 +47,8 @@ pub(crate) struct Snapshots {
     offered: Option<(ValidatorId, Box<SnapshotCertificate>)>,
     is_checking: bool,
     joiner: Joiner,
+    /// The snapshot that we fetched names an epoch change that we do not know.
+    lacks_epoch: bool,
 }
 
 /// Questions.
@@ -141,9 +143,14 @@ impl Snapshots {
                 return Some(Output::Forgers(forgers));
             }
             Done::Restored(ledger) => self.joiner.on_restored(ledger),
+            Done::UnknownEpoch => (self.joiner, self.lacks_epoch) = (Joiner::default(), true),
             Done::Unsound(header) => return Some(Output::Diverged(*header)),
         }
         self.shelve(cx)
+    }
+
+    pub(crate) fn take_lack_of_epoch(&mut self) -> bool {
+        std::mem::take(&mut self.lacks_epoch)
     }
 
     /// A certified ledger, to go on from.

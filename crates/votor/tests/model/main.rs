@@ -1,5 +1,6 @@
 //! An exhaustive check of the real voting code within small bounds. `spec/README.md` says what it covers.
 
+mod boundary;
 mod fence;
 mod properties;
 mod restore;

@@ -370,6 +370,7 @@ impl Mangle for archive::Message {
 impl Mangle for Message {
     fn mangle(&mut self, dice: &mut Dice) {
         match self {
+            Message::Epoch(_) => {}
             _ if dice.one_in(10) => mangle_bytes(self, dice),
             Self::Votes(votes) => votes.mangle(dice),
             Self::Ready => *self = Self::Returning(dice.number(0, u64::MAX)),

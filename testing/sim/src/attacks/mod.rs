@@ -4,6 +4,7 @@ mod backlog;
 mod backup;
 mod bans;
 mod barriers;
+mod boundary;
 mod by_hand;
 mod clocks;
 mod comebacks;

@@ -1,5 +1,6 @@
 //! From a seed to its plan. Most seeds have brief faults that fall at random, and the others are of a few aimed kinds.
 
+mod epochs;
 mod faults;
 mod join;
 mod restore;
@@ -59,11 +60,16 @@ pub(crate) const BARRIER_SEEDS: Range<u64> = 840_000..CRAWL_SEEDS.start;
 /// In all of these, and in no others, the liars [mangle](Lie::Mangle). Their other faults are drawn as usual.
 pub(crate) const MANGLE_SEEDS: Range<u64> = 2_000_000..3_000_000;
 
+/// In all of these, and in no others, the committee changes. See [`epochs`].
+pub(crate) const EPOCH_SEEDS: Range<u64> = 3_000_000..4_000_000;
+
 impl Plan {
     /// Each choice has a random stream of its own, so that a new one leaves the plans of most seeds as they were.
     pub(crate) fn draw(seed: u64) -> Self {
         if MANGLE_SEEDS.contains(&seed) {
             return Self::draw_mangled(seed);
+        } else if EPOCH_SEEDS.contains(&seed) {
+            return epochs::draw(seed, &mut seed::rng(seed, "epochs", 0));
         }
         let mut plan = Self::draw_for_protocol_1(seed);
         let rng = &mut seed::rng(seed, "protocol", 0);

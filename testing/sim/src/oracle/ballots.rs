@@ -5,7 +5,7 @@ use std::ops::Range;
 use std::sync::Arc;
 
 use tidewater_chain::{
-    Block, BlockId, Certificate, Chain, Claim, Finality, Slot, Stake, ValidatorId, Vote, Window,
+    Block, BlockId, Certificate, Chain, Claim, Finality, Slot, Stake, ValidatorId, Vote, Window, epoch_of,
 };
 
 use super::{Verdict, require};
@@ -26,6 +26,8 @@ struct Tally {
 pub(super) struct Ballots<'a> {
     plan: &'a Plan,
     chain: Arc<Chain>,
+    /// By epoch and validator.
+    stakes: Vec<Vec<Stake>>,
     slots: BTreeMap<Slot, Tally>,
     /// Of the blocks that honest validators hold.
     parents: BTreeMap<BlockId, BlockId>,
@@ -51,7 +53,8 @@ fn excludes(a: Claim, b: Claim) -> bool {
 
 impl<'a> Ballots<'a> {
     pub(super) fn new(plan: &'a Plan, chain: Arc<Chain>) -> Self {
-        Self { plan, chain, slots: BTreeMap::new(), parents: BTreeMap::new() }
+        let stakes = plan.succession.as_ref().map_or_else(|| vec![plan.stakes.clone()], |it| it.stakes());
+        Self { plan, chain, stakes, slots: BTreeMap::new(), parents: BTreeMap::new() }
     }
 
     pub(super) fn on_held(&mut self, block: &Block) {
@@ -68,22 +71,40 @@ impl<'a> Ballots<'a> {
     }
 
     fn stake(&self, vote: Vote) -> Stake {
-        self.plan.stake_of(self.voters(vote))
+        self.stake_in(vote.slot(), self.voters(vote))
     }
 
-    /// `suspect` is the stake that may have told this voter anything.
-    pub(super) fn cast(
+    /// By the plan's own stakes for the epoch of `slot`.
+    fn stake_in<'v>(&self, slot: Slot, validators: impl IntoIterator<Item = &'v ValidatorId>) -> Stake {
+        let stakes = &self.stakes[epoch_of(slot) as usize];
+        validators.into_iter().filter_map(|&id| stakes.get(usize::from(id))).sum()
+    }
+
+    fn under(&self, slot: Slot, percent: u64) -> Stake {
+        (self.stakes[epoch_of(slot) as usize].iter().sum::<Stake>() * percent - 1) / 100
+    }
+
+    /// The `suspects` may have told this voter anything.
+    pub(super) fn cast<'v>(
         &mut self,
         now: Micros,
         id: ValidatorId,
         vote: Vote,
         disk: &Disk,
-        suspect: Stake,
+        suspects: impl Iterator<Item = &'v ValidatorId>,
     ) -> Verdict {
-        let tally = self.slots.entry(vote.slot()).or_default();
+        let (slot, suspect) = (vote.slot(), self.stake_in(vote.slot(), suspects));
+        let is_due = self.stake_in(slot, [&id]) > 0 && disk.has_begun_epoch_of(slot);
+        require!(
+            is_due,
+            "activation",
+            "{id} casts {vote:?} as no member, or before its log has the last epoch's end"
+        );
+        self.slots.entry(slot).or_default().voters.entry(vote).or_default().insert(id);
+        let has_eighty = self.stake(vote) > self.under(slot, 80);
+        let tally = self.slots.entry(slot).or_default();
         tally.first_vote_at.get_or_insert(now);
-        tally.voters.entry(vote).or_default().insert(id);
-        if matches!(vote, Vote::Notar(_)) && self.plan.stake_of(&tally.voters[&vote]) > self.plan.under(80) {
+        if matches!(vote, Vote::Notar(_)) && has_eighty {
             tally.eighty_at.get_or_insert(now);
         }
         let own = tally.voters.iter().filter(|(_, voters)| voters.contains(&id));
@@ -107,7 +128,7 @@ impl<'a> Ballots<'a> {
 
     /// Whether Definition 16 or `tryFinal` could have allowed `vote`, had the suspects sent whatever helps most.
     fn is_justified(&self, vote: Vote, own: &[Vote], suspect: Stake) -> bool {
-        let reaches = |stake: Stake, percent| stake + suspect > self.plan.under(percent);
+        let reaches = |stake: Stake, percent| stake + suspect > self.under(vote.slot(), percent);
         let (slot, skip) = (vote.slot(), self.stake(Vote::Skip(vote.slot())));
         // There are two only if an old disk has been excused for the second.
         let notarized = || own.iter().copied().filter(|vote| matches!(vote, Vote::Notar(_)));
@@ -139,7 +160,10 @@ impl<'a> Ballots<'a> {
         };
         let is_certified = |block: &BlockId| {
             let mut claims = self.slots.get(&block.slot).into_iter().flat_map(|tally| &tally.claims);
-            block.slot <= disk.tip().slot || claims.any(|claim| claim.vote() == Vote::Notar(*block))
+            let has_ended_epoch = self.chain.timeline().end_of(epoch_of(block.slot)) == Some(block.slot);
+            has_ended_epoch
+                || block.slot <= disk.tip().slot
+                || claims.any(|claim| claim.vote() == Vote::Notar(*block))
         };
         let (slot, is_first) = (vote.slot(), Window::starts_at(vote.slot()));
         let has_claim =
@@ -190,7 +214,7 @@ impl<'a> Ballots<'a> {
         }
         let percent = if matches!(claim, Claim::FastFinal(_)) { 80 } else { 60 };
         require!(
-            self.plan.stake_of(&signers) > self.plan.under(percent),
+            self.stake_in(claim.slot(), &signers) > self.under(claim.slot(), percent),
             "thresholds",
             "{claim:?} by {signers:?}"
         );

@@ -69,7 +69,11 @@ impl<'a> Memory<'a> {
 
     /// The stake that counts as Byzantine.
     pub(super) fn suspect_stake(&self) -> Stake {
-        self.plan.stake_of(self.plan.byzantine.iter().chain(&self.excused))
+        self.plan.stake_of(self.suspects())
+    }
+
+    pub(super) fn suspects(&self) -> impl Iterator<Item = &ValidatorId> {
+        self.plan.byzantine.iter().chain(&self.excused)
     }
 
     pub(super) fn on_start(

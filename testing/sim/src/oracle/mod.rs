@@ -183,7 +183,8 @@ impl<'a> Oracle<'a> {
             stake += self.plan.stake_of([other]);
             self.plan.total() - stake <= self.plan.under(60)
         });
-        let floor = floor.map_or(0, |(height, _)| *height);
+        // Whose answers those are depends on the epoch that it finds.
+        let floor = floor.filter(|_| self.plan.succession.is_none()).map_or(0, |(height, _)| *height);
         let desk = &mut self.desks[usize::from(id)];
         let announced_before = desk.announced_before.max(desk.height);
         *desk = Desk { height: tip.height, floor, announced_before, serving: false };
@@ -216,7 +217,7 @@ impl<'a> Oracle<'a> {
             Entry::Vote(signed) => {
                 self.paths.on_vote(signed.vote);
                 self.progress.on_vote(now, signed.vote);
-                let verdict = self.ballots.cast(now, id, signed.vote, disk, self.memory.suspect_stake());
+                let verdict = self.ballots.cast(now, id, signed.vote, disk, self.memory.suspects());
                 self.unless_excused(id, verdict)?;
                 self.check_split(signed.vote)?;
             }
@@ -320,6 +321,8 @@ impl<'a> Oracle<'a> {
     fn on_note(&mut self, now: Micros, id: ValidatorId, note: &Note, disk: &Disk) -> Verdict {
         match note {
             Note::Phase(phase) => self.progress.on_phase(now, id, *phase),
+            Note::Activated(epoch) => self.progress.on_activated(now, id, *epoch),
+            Note::Retired => self.paths.reach("epoch: a leaver retires"),
             Note::Closed(block) => {
                 self.dates.on_closed(now, id, *block);
                 self.orders.on_closed(now, *block);
@@ -523,7 +526,9 @@ impl<'a> Oracle<'a> {
         let abstaining = if self.plan.lie.is_some_and(Lie::always_votes) { idle_liars } else { liars };
         let unreliable = abstaining + self.memory.suspect_stake() - liars;
         let disks: Vec<_> = running.iter().map(|(validator, disk)| (validator.id(), *disk)).collect();
-        let owed = running.iter().find_map(owed).or(self.archives.owed(now, &disks));
+        let members = running.iter().filter(|(it, _)| self.plan.stake_of([&it.id()]) > 0);
+        let archives = self.plan.succession.is_none().then(|| self.archives.owed(now, &disks)).flatten();
+        let owed = members.into_iter().find_map(owed).or(archives);
         let ending = self.progress.review(now, unreliable, owed);
         if !matches!(ending, Ok(true) | Err(Stop::SplitForGood)) {
             return ending;

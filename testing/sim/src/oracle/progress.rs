@@ -32,7 +32,10 @@ const FOOTPRINT_PER_SLOT: usize = 10;
 
 /// A running honest validator.
 struct Runner {
+    /// In the plan's last epoch. Only there is a time owed.
     voting_since: Option<Micros>,
+    epoch: u32,
+    phase: Phase,
     /// Since when it has been caught up, and the slot that it then had to wait for before voting.
     caught_up_since: Option<Micros>,
     fence: Option<Slot>,
@@ -105,6 +108,8 @@ impl<'a> Progress<'a> {
         let certified = BTreeSet::new();
         let mut runner = Runner {
             voting_since: None,
+            epoch: tidewater_chain::epoch_of(tip) as u32,
+            phase: Phase::CatchingUp,
             caught_up_since: None,
             fence: None,
             height: 0,
@@ -132,11 +137,26 @@ impl<'a> Progress<'a> {
 
     pub(super) fn on_phase(&mut self, now: Micros, id: ValidatorId, phase: Phase) {
         if let Some(runner) = self.runners.get_mut(&id) {
-            runner.voting_since = (phase == Phase::Voting).then_some(now);
+            runner.phase = phase;
+            runner.voting_since =
+                (phase == Phase::Voting && runner.epoch == self.plan.last_epoch()).then_some(now);
             runner.caught_up_since =
                 (phase != Phase::CatchingUp).then(|| runner.caught_up_since.unwrap_or(now));
         }
         self.survey(now);
+    }
+
+    pub(super) fn on_activated(&mut self, now: Micros, id: ValidatorId, epoch: u32) {
+        let Some(runner) = self.runners.get_mut(&id) else { return };
+        let (phase, first_slot) = (runner.phase, u64::from(epoch) * tidewater_chain::SLOTS_PER_EPOCH + 1);
+        (runner.epoch, runner.frontier, runner.frontier_since) =
+            (epoch, runner.frontier.max(first_slot), now);
+        (runner.undecided, runner.caught_up_since) = Default::default();
+        while runner.certified.remove(&runner.frontier) {
+            runner.frontier += 1;
+        }
+        let is_member = self.plan.stake_of([&id]) > 0;
+        self.on_phase(now, id, if is_member { phase } else { Phase::CatchingUp });
     }
 
     fn survey(&mut self, now: Micros) {
@@ -290,7 +310,8 @@ impl<'a> Progress<'a> {
             require!(moves, "live while slow", "nothing is final since {} ms", self.news_at / MS);
             return Ok(false);
         }
-        let lagging = self.runners.iter().find_map(|(id, runner)| match runner.voting_since {
+        let mut members = self.runners.iter().filter(|(id, _)| self.plan.stake_of([*id]) > 0);
+        let lagging = members.find_map(|(id, runner)| match runner.voting_since {
             None => Some(format!("{id} does not vote")),
             Some(_) if runner.height < self.height_at_healing + 4 => {
                 Some(format!("{id} finalizes nothing new"))

@@ -1,0 +1,50 @@
+//! What validators say to each other about epochs.
+
+use borsh::{BorshDeserialize, BorshSerialize};
+use tidewater_chain::{EndProof, EpochNumber, Hash, read_short_bytes};
+
+/// Names something that may be longer than a datagram.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord, BorshSerialize, BorshDeserialize)]
+pub enum Document {
+    /// The approved proposal whose proposal has this hash.
+    Proposal(Hash),
+    /// The epoch change with this hash.
+    Change(Hash),
+    /// The proof of the change that begins this epoch.
+    Proof(EpochNumber),
+}
+
+/// One datagram. None is sent on a chain that has had no proposal, but in answer to a lie.
+#[derive(Debug, Clone, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub enum EpochMessage {
+    /// How far the sender has come. One who is further answers with what it lacks.
+    Status {
+        /// The latest epoch that it knows of.
+        known: EpochNumber,
+        /// The one that it is in.
+        active: EpochNumber,
+    },
+    /// An epoch has ended.
+    End(Box<EndProof>),
+    /// The sender holds an approved proposal with this hash.
+    Offer(Hash),
+    /// Asks for some parts of a document.
+    Want {
+        /// Which.
+        document: Document,
+        /// The first part that the sender lacks.
+        from: u32,
+    },
+    /// One part of a document.
+    Part {
+        /// Which.
+        document: Document,
+        /// Its place.
+        index: u32,
+        /// How many there are.
+        parts: u32,
+        /// Its bytes.
+        #[borsh(deserialize_with = "read_short_bytes")]
+        bytes: Vec<u8>,
+    },
+}

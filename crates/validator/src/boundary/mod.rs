@@ -1,0 +1,317 @@
+//! Spreads approved proposals, epoch changes and the proofs of both a change and an end. `docs/design/epochs.md` has the argument.
+
+mod check;
+mod download;
+mod message;
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use tidewater_chain::{
+    ApprovedProposal, Chain, EndProof, EpochChange, EpochNumber, EpochRecord, Hash, Header, Height,
+    MAX_VALIDATORS, Record, ValidatorId, epoch_of,
+};
+use tidewater_rotor::Budget;
+
+pub use self::check::{EpochCheck, EpochChecked};
+use self::check::{Finding, Task};
+use self::download::Downloads;
+pub use self::message::{Document, EpochMessage};
+use crate::context::Context;
+use crate::view::View;
+use crate::{Job, Message, Time};
+
+/// The datagrams a second that one peer, and that all together, can have us send.
+const TO_ONE_PER_S: u64 = 400;
+const TO_ALL_PER_S: u64 = 10_000;
+
+/// A status or an end's proof counts as so many, for peers who are behind show it in all that they send.
+const HINT_COST: usize = 40;
+
+/// We offer a proposal to a few peers this often, and announce it only when we have held it this long, so that voters have it.
+const OFFER_INTERVAL: Duration = Duration::from_millis(800);
+
+/// What the other components need to know.
+pub(crate) enum Output {
+    /// A reconfiguration block may announce this.
+    Change(Arc<EpochChange>),
+    /// This is proven.
+    End(Box<EndProof>),
+    /// This peer sent something forged.
+    Forger(ValidatorId),
+}
+
+/// An approved proposal that could end the latest epoch.
+struct Held {
+    approved: Arc<ApprovedProposal>,
+    hash: Hash,
+    since: Time,
+    next_offer: Time,
+}
+
+pub(crate) struct Boundary {
+    proposal: Option<Held>,
+    /// The proof of the latest end, if we have it.
+    end: Option<Box<EndProof>>,
+    is_checking_end: bool,
+    /// The latest epoch whose proof is in our log.
+    logged: EpochNumber,
+    downloads: Downloads,
+    to_one: Budget,
+    to_all: Budget,
+}
+
+/// Questions.
+impl Boundary {
+    pub(crate) fn new(log: &[EpochRecord]) -> Self {
+        let logged = log.iter().filter(|it| matches!(it, EpochRecord::Proof(_))).count() as EpochNumber;
+        Self {
+            proposal: None,
+            end: None,
+            is_checking_end: false,
+            logged,
+            downloads: Downloads::default(),
+            to_one: Budget::new(MAX_VALIDATORS, TO_ONE_PER_S),
+            to_all: Budget::new(1, TO_ALL_PER_S),
+        }
+    }
+
+    /// What we would announce as leader, in a child of `parent`.
+    pub(crate) fn change_after(&self, cx: &Context, parent: &Header) -> Option<EpochChange> {
+        let held = self.proposal.as_ref().filter(|it| cx.now >= it.since + OFFER_INTERVAL)?;
+        held.change_in(&cx.chain, parent.slot + 1, parent.height + 1)
+    }
+}
+
+impl Held {
+    fn change_in(&self, chain: &Chain, slot: u64, height: Height) -> Option<EpochChange> {
+        let (epoch, proposal) = (chain.epoch(epoch_of(slot))?, &self.approved.proposal);
+        let is_valid = proposal.previous == epoch.hash && height <= proposal.expires;
+        is_valid.then(|| EpochChange::new(chain, epoch.number, height, (*self.approved).clone()))
+    }
+}
+
+/// Events.
+impl Boundary {
+    pub(crate) fn restore_end(&mut self, end: Option<Box<EndProof>>) {
+        self.end = end;
+    }
+
+    /// Our operator's proposal takes the place of any other.
+    pub(crate) fn on_posted(&mut self, cx: &mut Context, approved: Box<ApprovedProposal>) {
+        check(cx, cx.me, Task::Posted(approved));
+    }
+
+    /// `peer` has said something of another `epoch` than the `active` one.
+    pub(crate) fn on_other_epoch(
+        &mut self,
+        cx: &mut Context,
+        peer: ValidatorId,
+        epoch: u64,
+        active: EpochNumber,
+    ) {
+        match self.end.clone().filter(|end| end.epoch() == epoch) {
+            Some(end) => self.hint(cx, peer, EpochMessage::End(end)),
+            None => self.hint(cx, peer, status(cx, active)),
+        }
+    }
+
+    /// Finds out whether `peer` knows of later epochs.
+    pub(crate) fn ask(&mut self, cx: &mut Context, peer: ValidatorId, active: EpochNumber) {
+        self.hint(cx, peer, status(cx, active));
+    }
+
+    pub(crate) fn on_message(
+        &mut self,
+        cx: &mut Context,
+        view: View,
+        from: ValidatorId,
+        message: EpochMessage,
+    ) {
+        let (ours, known) = (active(view), cx.chain.latest_epoch().number);
+        match message {
+            EpochMessage::Want { document, from: first } => self.serve(cx, view, from, document, first),
+            EpochMessage::Status { known: theirs, active } => {
+                let end = self.end.clone().filter(|it| (active.into()..theirs.into()).contains(&it.epoch()));
+                let is_behind = theirs < known || (theirs == known && active > ours);
+                let answers =
+                    end.map(EpochMessage::End).into_iter().chain(is_behind.then(|| status(cx, ours)));
+                let answers = Vec::from_iter(answers.map(Message::Epoch));
+                self.send(cx, from, answers, 0);
+                if theirs > known && !view.peers.is_banned(from) {
+                    // Liars can be the first to speak every time, and then send slowly. So they choose one source at most.
+                    let document = Document::Proof(known + 1);
+                    let source = if self.downloads.has_begun(document) {
+                        view.peers.draw_likely(cx, 1).pop()
+                    } else {
+                        Some(from)
+                    };
+                    source.into_iter().for_each(|peer| self.downloads.begin(cx, document, peer));
+                }
+            }
+            _ if view.peers.is_banned(from) => {}
+            EpochMessage::End(proof) if proof.epoch() >= known.into() => self.ask(cx, from, ours),
+            EpochMessage::End(proof) if proof.epoch() >= ours.into() && !self.is_checking_end => {
+                self.is_checking_end = true;
+                check(cx, from, Task::End(proof));
+            }
+            EpochMessage::Offer(hash) if self.proposal.is_none() && ours == known => {
+                self.downloads.begin(cx, Document::Proposal(hash), from);
+            }
+            EpochMessage::End(_) | EpochMessage::Offer(_) => {}
+            EpochMessage::Part { document, index, parts, bytes } => {
+                if let Some(bytes) = self.downloads.on_part(cx, (document, from), (index, parts), bytes) {
+                    check(cx, from, Task::Fetched(document, bytes));
+                }
+            }
+        }
+    }
+
+    pub(crate) fn on_checked(
+        &mut self,
+        cx: &mut Context,
+        view: View,
+        checked: EpochChecked,
+    ) -> Option<Output> {
+        let EpochChecked { from, finding } = checked;
+        match finding {
+            Finding::Proposal(approved) if from == cx.me || self.proposal.is_none() => {
+                let hash = approved.proposal.hash(&cx.chain.id());
+                self.proposal = Some(Held { approved, hash, since: cx.now, next_offer: cx.now });
+            }
+            Finding::Change(change) => return Some(Output::Change(change)),
+            Finding::Epoch(epoch) => {
+                if cx.chain.add_epoch(*epoch) == Ok(true) {
+                    self.send(cx, from, vec![Message::Epoch(status(cx, active(view)))], 0);
+                }
+            }
+            Finding::End(proof) => {
+                self.is_checking_end = false;
+                return Some(proof.map_or(Output::Forger(from), Output::End));
+            }
+            Finding::Forged if from != cx.me => return Some(Output::Forger(from)),
+            Finding::Proposal(_) | Finding::Forged | Finding::Unusable => {}
+        }
+        None
+    }
+
+    /// Logs the epochs that the chain has learnt of, by whatever way, and says whether there were any.
+    pub(crate) fn log_epochs(&mut self, cx: &mut Context) -> bool {
+        let before = self.logged;
+        while let Some(proof) = cx.chain.epoch(u64::from(self.logged) + 1).and_then(|it| it.proof.clone()) {
+            self.logged += 1;
+            cx.effects.write(Record::Epoch(EpochRecord::Proof(proof)));
+        }
+        self.logged > before
+    }
+
+    /// Keeps the proof for those who are still in the epoch that it ends, and sends it to a few and to the first `leader`.
+    pub(crate) fn on_ended(
+        &mut self,
+        cx: &mut Context,
+        view: View,
+        proof: Box<EndProof>,
+        leader: ValidatorId,
+    ) {
+        let is_asked = !cx.has_collectors(view.committee())
+            || crate::consensus::collectors::include_us(cx, proof.boundary.slot);
+        let to = view.peers.with_gossip(cx, Vec::from_iter(is_asked.then_some(leader)));
+        cx.effects.send_all(to, vec![Message::Epoch(EpochMessage::End(proof.clone()))]);
+        self.end = Some(proof);
+    }
+
+    /// The change that `header` announces, if it is of the proposal that we hold. Otherwise it is fetched, first from the leader.
+    pub(crate) fn find_change(
+        &mut self,
+        cx: &mut Context,
+        view: View,
+        header: &Header,
+    ) -> Option<EpochChange> {
+        let document = Document::Change(header.register);
+        if !self.downloads.lacks_source(cx, document) {
+            return None;
+        }
+        let ours = self.proposal.as_ref().and_then(|it| it.change_in(&cx.chain, header.slot, header.height));
+        let ours = ours.filter(|it| it.hash(&cx.chain.id()) == header.register);
+        let leader = Some(cx.chain.leader(header.slot))
+            .filter(|&it| it != cx.me && !view.peers.is_banned(it) && !self.downloads.has_begun(document));
+        if ours.is_none()
+            && let Some(peer) = leader.or_else(|| view.peers.draw_likely(cx, 1).pop())
+        {
+            self.downloads.begin(cx, document, peer);
+        }
+        ours
+    }
+
+    /// To be called on every tick.
+    pub(crate) fn tick(&mut self, cx: &mut Context, view: View) {
+        let (latest, height) = (cx.chain.latest_epoch(), view.ledger().tip().height);
+        let (known, previous) = (latest.number, latest.hash);
+        self.proposal.take_if(|it| {
+            it.approved.proposal.previous != previous || it.approved.proposal.expires <= height
+        });
+        if let Some(held) = self.proposal.as_mut().filter(|it| cx.now >= it.next_offer) {
+            held.next_offer = cx.now + cx.spaced(OFFER_INTERVAL);
+            let to = view.peers.with_gossip(cx, Vec::new());
+            cx.effects.send_all(to, vec![Message::Epoch(EpochMessage::Offer(held.hash))]);
+        }
+        self.downloads.tick(cx, |document| match document {
+            Document::Proposal(_) => self.proposal.is_none(),
+            Document::Change(hash) => {
+                view.blocks.held().announcements.awaited().any(|it| it.register == hash)
+            }
+            Document::Proof(number) => number > known,
+        });
+    }
+
+    fn serve(&mut self, cx: &mut Context, view: View, peer: ValidatorId, document: Document, first: u32) {
+        if !self.may_send(cx.now, peer) {
+            return;
+        }
+        let bytes = match document {
+            Document::Proposal(hash) => {
+                self.proposal.as_ref().filter(|it| it.hash == hash).map(|it| borsh::to_vec(&it.approved))
+            }
+            Document::Change(hash) => {
+                view.blocks.held().announcements.change(&cx.chain, hash).map(borsh::to_vec)
+            }
+            Document::Proof(number) => {
+                cx.chain.epoch(number.into()).and_then(|it| it.proof.as_ref()).map(borsh::to_vec)
+            }
+        };
+        let bytes = bytes.and_then(Result::ok).unwrap_or_default();
+        // Encoding a long document for the sake of its last part must not be free.
+        self.send(cx, peer, download::parts(document, &bytes, first), 1 + bytes.len() / 20_000);
+    }
+
+    fn hint(&mut self, cx: &mut Context, peer: ValidatorId, message: EpochMessage) {
+        if self.to_one.allows(cx.now, peer) {
+            self.send(cx, peer, vec![Message::Epoch(message)], HINT_COST);
+        }
+    }
+
+    /// A peer may run a second ahead of its budget, so that hints leave room for what they lead it to ask.
+    fn may_send(&self, now: Time, peer: ValidatorId) -> bool {
+        self.to_one.allows(now + Duration::from_secs(1), peer) && self.to_all.allows(now, 0)
+    }
+
+    fn send(&mut self, cx: &mut Context, peer: ValidatorId, messages: Vec<Message>, surcharge: usize) {
+        if self.may_send(cx.now, peer) {
+            self.to_one.charge(cx.now, peer, messages.len() + surcharge);
+            self.to_all.charge(cx.now, 0, messages.len());
+            cx.effects.send_all(crate::Recipients::One(peer), messages);
+        }
+    }
+}
+
+fn active(view: View) -> EpochNumber {
+    epoch_of(view.votor().first_slot()) as EpochNumber
+}
+
+fn status(cx: &Context, active: EpochNumber) -> EpochMessage {
+    EpochMessage::Status { known: cx.chain.latest_epoch().number, active }
+}
+
+fn check(cx: &mut Context, from: ValidatorId, task: Task) {
+    cx.effects.run(Job::Epoch(Box::new(EpochCheck { from, task })));
+}

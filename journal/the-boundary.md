@@ -1,0 +1,57 @@
+# The boundary
+
+[Preparing for epochs](preparing-for-epochs.md) left a chain that counted stake by epoch, and had only one. This step adds the formats of a change, and has validators carry one out.
+[The design](../docs/design/epochs.md) has the rules. No user can start a change yet: only the simulator sends `Event::Proposal`.
+
+## Choices
+
+The options that we did not choose were reasoned through, and not built.
+
+| question | option | verdict |
+|---|---|---|
+| a chain that grows while shared | a lock around the list | Every signature check would take it, and `committee(slot)` could not lend a reference |
+| | **an append-only vector** | Chosen (`boxcar`). The timeline has a lock, behind an atomic that spares it within the open epoch |
+| a peer and its bit | ids that are never reused, and dense bits | Simpler for clients, but tables by id would grow without bound |
+| | **the id is the index** | Chosen. Committees have gaps, and an index is reused only once all 2,048 have been |
+| how voters get a change | in the reconfiguration block's slices | The design's way. But fetchers and sleepers need it by hash anyway, so that is two mechanisms |
+| | **by hash, with the proposal gossiped first** | Chosen. One download serves proposals, changes and proofs. It also lets an operator post to one validator, where each of 1,200 leads only twice an hour |
+| suffix blocks | a leader that knows when to make them | It often does not know its parent yet |
+| | **any slices on a boundary block make one** | Chosen. The leader is unchanged |
+| the activation delay | four replay windows, then round up | A snapshot's height would not say whether the reconfiguration block lies below it, when only a suffix block proves the change |
+| | **round both up to the snapshots' interval** | Chosen. It is the same at the default window |
+| epochs in a snapshot | all their proofs | They grow, and differ between validators |
+| | **the latest change's hash** | Chosen. One who lacks it fetches the proofs, and then the snapshot again |
+| epochs on disk | records in the log | The log drops its start, and checkpoints would have to carry them |
+| | **a file, replaced whole, twice** | Chosen. It costs four syncs on the log's thread, three times for each change |
+| an answer's epoch | a new field in hellos | It changes the wire for 0.1.0 |
+| | **a welcome's `voted` is at least the slot before its epoch** | Chosen. A barrier in a new epoch thereby also waits for its first final block |
+
+## What went wrong
+
+- The first 30 seeds failed 25 times for one cause. Newcomers attest to snapshots before they are members, and the tally blamed them, and at times itself, for forgery.
+- One seed in 400 found that the boundary block still counted as final in one place. With a long stretch that only a suffix block had settled, every leader took itself for lagging, and voted to skip its own windows. The chain skipped 2,900 slots in 17 s.
+- The oracle took a boundary block's own certificate for granted. It may have none, if a suffix block in its window was notarized in its place.
+- Found by reading: the signing state has one `led` for all epochs. A new leader that wrote back the value from its start could, after a kill, have led an old window twice.
+- Found by reading: liars could be the first to offer a proof, and then send it slowly. They now choose one source of three at most.
+
+## What was checked
+
+- **The schedules** are tests in `attacks/boundary.rs`: a committee that shares nobody, late newcomers, an end by a suffix block with a restart of all, an activation delay with nothing final, a power cut of all at
+  five moments, a lost disk, and a sleeper. Which fences cover the next epoch is in `votor/tests/model/boundary.rs`, with one window of skipping ahead.
+- **A calm boundary,** simulated among five validators up to 100 ms apart, with a transfer every 50 ms: in four seeds the slowest took 527 to 759 ms until some validator had it final. The boundary ended its window in all four.
+- **Seeds** from 3,000,000 on: of the first 400, 63 drew a block limit whose reports the oracle cannot compare, and which is no longer drawn. One found the fault above. **Seed 3,000,254 fails:** needed newcomers lack blocks that only retired founders hold, and a restart of all has lost every snapshot. Only the archive can give those blocks.
+
+## What is still needed
+
+Before anyone may start a change:
+
+| where | what |
+|---|---|
+| commands and routes | `propose`, `approve`, `enact`, `validators`; a route that checks a proposal and sends `Event::Proposal`, which itself answers nothing; the epochs' routes and the status |
+| node | Links, names, the pace, the second-copy check and the `total_stake` gauge go by the genesis. They must follow `Chain::latest_epoch`. A newcomer's `identity` must read the folder's epochs, or wait for its sources, before it looks for its key. `load_keys` for a coming committee. `Note::Activated` and `Note::Retired` are not logged. `Held::voted_in` and the trace are unchecked across a jump |
+| store | The label stays at format 6, so 0.1.0 would open a folder that has epochs. It should become 7 with the first record, and then a missing `epochs` file should be an error. Today that is noticed only once the tip is in a later epoch, and **a validator that loses both files between a reconfiguration block and its boundary would vote past it.** No test takes the real store across a boundary. Evidence is kept by index, and not by member |
+| follower | It must call `Image::on` and `Chain::on_final`, keep the epochs, and fetch them on `UnknownEpoch`. Today it takes a reconfiguration block for an empty one. That 0.1.0's follower stops there, and at a later snapshot, is untested |
+| archive | It knows only the genesis committee, and does not run in the simulator's epoch seeds. A leaver is retired after one activation delay, whether or not its shares are handed on |
+| clients, checker | All of [the format](../docs/reference/formats.md#epochs), from the vectors |
+| validator | A final change to a protocol that this build lacks, and a rival change, should halt it with a message; now it waits, or ignores the rival. One that is no member answers clients "catching up". Pieces of the boundary block that come after the activation are dropped, so that block is fetched. The first leader checks forwarded signatures only after the activation. Bans and distances are not forgotten when an index is reused |
+| checks | The liars know only the genesis committee, and tell no lie about epochs: no rival or junk announcement, and no mangled `Message::Epoch`. The two seconds are checked only in a seed's last epoch. No forecast has a change, so nothing is known of a boundary among 1,200 |

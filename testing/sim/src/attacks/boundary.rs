@@ -1,0 +1,161 @@
+//! Changes of committee, each with one thing going wrong at the boundary.
+
+use std::collections::BTreeMap;
+
+use tidewater_chain::{BlockKind, Payment, Reference, SLOTS_PER_WINDOW, epoch_of};
+
+use crate::cluster::Cluster;
+use crate::disk::Mishap;
+use crate::faults::Fault;
+use crate::plan::Plan;
+use crate::succession::Step::{Admit, ReplaceKeys, SetStake};
+use crate::succession::{Moment, Succession};
+use crate::world::World;
+use crate::{MS, Micros, SECOND, play};
+
+/// Five founders admit one, remove one and replace the keys of a third.
+fn usual() -> Succession {
+    Succession::calm(vec![1; 5], vec![vec![Admit(1), SetStake(0, 0), ReplaceKeys(1)]])
+}
+
+fn turnover() -> Succession {
+    let steps = (0..4).flat_map(|id| [SetStake(id, 0), Admit(1)]);
+    Succession { leavers_stop: true, ..Succession::calm(vec![1; 4], vec![steps.collect()]) }
+}
+
+/// Plays `plan` to its end, which is in its last epoch, and requires that it has taken `path`.
+fn passes(plan: &Plan, path: &str) {
+    let (verdict, summary) = play(plan, false);
+    assert_eq!(verdict, Ok(()), "seed {}", plan.seed);
+    assert!(summary.paths.to_string().contains(path), "seed {} never reaches \"{path}\"", plan.seed);
+}
+
+fn outage(
+    hosts: std::ops::Range<usize>,
+    moment: Moment,
+    after_commands: u32,
+    mishap: Option<Mishap>,
+) -> Vec<(u32, Moment, Micros, Fault)> {
+    let faults = hosts.flat_map(|host| {
+        [(0, Fault::Crash { host, after_commands }), (SECOND, Fault::Restart(host, mishap))]
+    });
+    faults.map(|(after, fault)| (1, moment, after, fault)).collect()
+}
+
+/// The longest that any transfer waits, of those that a member of both committees takes every 50 ms, and the boundary's slot.
+fn slowest_transfer(plan: &Plan) -> (Micros, u64) {
+    let cluster = Cluster::new(plan);
+    let (mut world, mut waiting, mut slowest) = (World::new(plan, &cluster, false), BTreeMap::new(), 0);
+    for step in 300..plan.heal_at / (10 * MS) {
+        assert_eq!(world.run_until(step * 10 * MS), Ok(()));
+        if step % 5 == 0 {
+            let (sender, receiver, reference) =
+                (cluster.address(0), cluster.address(1), Reference(u128::from(step).to_le_bytes()));
+            let payment =
+                Payment { sender, receiver, amount: 1, reference, expires: world.oracle.height() + 5 };
+            waiting.insert(reference, world.now);
+            world.hand_in(2 + step as usize % 3, vec![cluster.sign(0, payment)]).unwrap();
+        }
+        for transfer in world.oracle.blocks().iter().rev().take(4).flat_map(|it| it.body().transfers()) {
+            waiting.remove(&transfer.payment.reference);
+        }
+        slowest = waiting.values().map(|at| world.now - at).fold(slowest, Micros::max);
+    }
+    let headers = Vec::from_iter(world.oracle.blocks().iter().map(|it| *it.header()));
+    let [announced] = Vec::from_iter(headers.iter().filter(|it| it.kind() != BlockKind::Ordinary))[..] else {
+        panic!("{headers:?}")
+    };
+    assert!(matches!(announced.kind(), BlockKind::Reconfiguration(_)));
+    let boundary = headers.iter().rfind(|it| epoch_of(it.slot) == 0).unwrap();
+    assert_eq!(boundary.height, announced.height.next_multiple_of(4) + 32);
+    assert!(headers.last().unwrap().height > boundary.height + 4);
+    (slowest, boundary.slot)
+}
+
+#[test]
+fn no_transfer_waits_long_at_a_calm_boundary() {
+    for seed in 0..4 {
+        let (slowest, slot) = slowest_transfer(&Plan {
+            transfers_per_s: 0,
+            heal_at: 36 * SECOND,
+            ..Plan::changing(seed, usual(), 8)
+        });
+        println!(
+            "seed {seed}: {} ms, with the boundary in slot {} of its window",
+            slowest / MS,
+            slot % SLOTS_PER_WINDOW
+        );
+        assert!(slowest <= 1_300 * MS, "seed {seed}: {} ms", slowest / MS);
+    }
+}
+
+#[test]
+fn a_committee_that_shares_nobody_goes_on_when_all_founders_stop_at_its_first_block() {
+    (0..2).for_each(|seed| passes(&Plan::changing(seed, turnover(), 4), "ended by its boundary block"));
+}
+
+#[test]
+fn newcomers_who_start_after_the_boundary_revive_a_chain_that_needs_them() {
+    let succession =
+        Succession { lateness: 12 * SECOND, ..Succession::calm(vec![1], vec![vec![Admit(1); 3]]) };
+    passes(&Plan::changing(0, succession, 4), "resumed_from_log");
+}
+
+#[test]
+fn a_boundary_that_only_a_suffix_block_has_made_final_is_committed_after_a_restart_of_all() {
+    for (seed, stifled) in [(0, 1), (1, 12)] {
+        let succession = Succession { stifled, ambushes: outage(0..7, Moment::Ended, 6, None), ..usual() };
+        passes(&Plan::changing(seed, succession, 4), "ended by a suffix block");
+    }
+}
+
+#[test]
+fn an_activation_delay_with_no_final_block_gives_newcomers_no_warning_and_only_costs_time() {
+    passes(
+        &Plan::changing(0, Succession { stifled: 1_000, ..turnover() }, 4),
+        "a change is proven by a suffix block",
+    );
+}
+
+#[test]
+fn a_power_cut_of_all_at_each_moment_loses_neither_the_change_nor_the_end() {
+    for (seed, moment) in
+        (0..).zip([Moment::Announced, Moment::Known, Moment::Near, Moment::Ended, Moment::Begun])
+    {
+        let succession = Succession { ambushes: outage(0..7, moment, 3 * seed as u32, None), ..usual() };
+        passes(&Plan::changing(seed, succession, 4), "epoch: ended");
+    }
+}
+
+#[test]
+fn one_that_loses_its_disk_after_voting_in_the_new_epoch_takes_a_fence_there() {
+    let succession = Succession { ambushes: outage(2..3, Moment::Begun, 0, Some(Mishap::Empty)), ..usual() };
+    passes(&Plan { forgetful: vec![2], ..Plan::changing(0, succession, 4) }, "fenced");
+}
+
+#[test]
+fn a_member_that_sleeps_through_three_epochs_fetches_their_proofs_from_its_peers() {
+    let succession =
+        Succession::calm(vec![1; 5], vec![vec![ReplaceKeys(0)], vec![ReplaceKeys(1)], vec![Admit(1)]]);
+    let mut plan = Plan { is_join: true, most_spare_blocks: Some(0), ..Plan::changing(0, succession, 4) };
+    plan.faults = vec![
+        (SECOND, Fault::Crash { host: 4, after_commands: 0 }),
+        (plan.heal_at - 1, Fault::Restart(4, None)),
+    ];
+    passes(&plan, "snapshot: ");
+}
+
+/// Nothing but a suffix block is final, so every ledger is a whole activation delay behind the boundary. The newcomers are late, so
+/// two fifths of the stake are missing at first.
+#[test]
+fn leaders_do_not_give_up_their_windows_for_a_lag_that_only_their_blocks_can_end() {
+    let succession = Succession { stifled: 1_000, lateness: 15 * SECOND, ..usual() };
+    let plan = |seed| Plan::changing(seed, succession.clone(), 16);
+    for plan in (0..2).map(plan) {
+        let cluster = Cluster::new(&plan);
+        let mut world = World::new(&plan, &cluster, false);
+        assert_eq!(world.run_until(Micros::MAX), Ok(()));
+        let first = world.oracle.blocks().iter().find(|it| epoch_of(it.id().slot) == 1).unwrap();
+        assert!(first.header().skipped_slots().count() < 64, "{:?}", first.header());
+    }
+}

@@ -1,0 +1,89 @@
+//! Changes of committee, with faults aimed at each moment on the way to a boundary and across it.
+
+use rand::Rng;
+use rand::seq::{IteratorRandom, SliceRandom};
+use tidewater_chain::{Stake, ValidatorId};
+use tidewater_scenario::lie::Lie;
+
+use crate::faults::Fault;
+use crate::network::Weather;
+use crate::plan::{MAX_VALIDATORS, Plan};
+use crate::succession::{Moment, Step, Succession};
+use crate::{MS, SECOND, pick};
+
+pub(super) fn draw(seed: u64, rng: &mut impl Rng) -> Plan {
+    let most = pick(rng, &[1, 1, 3, 10]);
+    let founders = Vec::from_iter((0..pick(rng, &[1, 4, 5, 6, 7, 9])).map(|_| rng.random_range(1..=most)));
+    let mut succession = Succession::calm(founders, Vec::new());
+    for _ in 0..pick(rng, &[1, 1, 2, 3]) {
+        let steps = draw_change(&succession.stakes()[succession.changes.len()], most, rng);
+        succession.changes.push(steps);
+    }
+    succession.stifled = pick(rng, &[0, 0, 1, 3, 1_000]);
+    succession.lateness = pick(rng, &[0, 0, 3, 15]) * SECOND;
+    succession.leavers_stop = rng.random();
+    let mut plan = Plan::changing(seed, succession.clone(), pick(rng, &[4, 4, 8, 16]));
+    plan.protocol = pick(rng, &[1, 2, 2]);
+    plan.diameter = pick(rng, &[5, 50, 100]) * MS;
+    plan.has_barriers = rng.random();
+    plan.real_signatures = rng.random_ratio(1, 100);
+    plan.reboot_percent = pick(rng, &[0, 0, 50]);
+    if rng.random_ratio(1, 4) {
+        plan.draw_collectors(rng);
+    }
+
+    // Each of these stays under a fifth of every committee.
+    let epochs = succession.stakes();
+    let is_small =
+        |&id: &usize| epochs.iter().all(|it| it.get(id).is_none_or(|stake| stake * 5 < it.iter().sum()));
+    let mut small = Vec::from_iter((0..plan.stakes.len()).filter(is_small).map(|id| id as ValidatorId));
+    small.shuffle(rng);
+    plan.forgetful.extend(small.pop().filter(|_| rng.random()));
+    plan.byzantine.extend(
+        small.pop().filter(|&id| rng.random_ratio(1, 2) && usize::from(id) < succession.founders.len()),
+    );
+    let lies = [Lie::Equivocating, Lie::Withholding, Lie::WithholdVotes, Lie::StaleParent];
+    plan.lie = Some(pick(rng, &lies)).filter(|_| !plan.byzantine.is_empty() && rng.random_ratio(2, 3));
+
+    for epoch in 1..epochs.len() as u32 {
+        for moment in [Moment::Announced, Moment::Known, Moment::Near, Moment::Ended, Moment::Begun] {
+            if rng.random_ratio(1, 3) {
+                let brief = Plan { heal_at: pick(rng, &[300 * MS, SECOND, 4 * SECOND]), ..plan.clone() };
+                let calm = (brief.heal_at, Fault::Weather(Weather::default()));
+                let faults = super::faults::draw(&brief, rng).into_iter().chain([calm]);
+                succession.ambushes.extend(faults.map(|(after, fault)| (epoch, moment, after, fault)));
+            }
+        }
+    }
+    // A sleeper, who may miss several epochs.
+    if let Some(host) = small.pop().filter(|_| rng.random_ratio(1, 3)).map(usize::from) {
+        let at = rng.random_range(0..plan.heal_at);
+        plan.faults.push((at, Fault::Crash { host, after_commands: 0 }));
+        plan.faults.push((rng.random_range(at..plan.heal_at) + 1, Fault::Restart(host, None)));
+    }
+    Plan { succession: Some(succession), ..plan }
+}
+
+/// A change to a committee with these `stakes`: a few steps, or a whole turnover.
+fn draw_change(stakes: &[Stake], most: Stake, rng: &mut impl Rng) -> Vec<Step> {
+    let mut members =
+        Vec::from_iter((0..stakes.len() as ValidatorId).filter(|&id| stakes[usize::from(id)] > 0));
+    members.shuffle(rng);
+    let room = (MAX_VALIDATORS - stakes.len()).min(6);
+    if room >= 4 && rng.random_ratio(1, 5) {
+        let newcomers =
+            Vec::from_iter((0..rng.random_range(4..=room)).map(|_| Step::Admit(rng.random_range(1..=most))));
+        return members.into_iter().map(|id| Step::SetStake(id, 0)).chain(newcomers).collect();
+    }
+    let mut steps = Vec::from_iter(
+        (0..pick(rng, &[0, 1, 1, 3]).min(room / 2)).map(|_| Step::Admit(rng.random_range(1..=most))),
+    );
+    let stays = members.pop().into_iter();
+    steps.extend(members.pop().filter(|_| rng.random()).map(|id| Step::SetStake(id, 0)));
+    steps.extend(members.pop().filter(|_| room > 0 && rng.random()).map(Step::ReplaceKeys));
+    steps.extend(
+        stays.choose(rng).filter(|_| rng.random()).map(|id| Step::SetStake(id, rng.random_range(1..=most))),
+    );
+    steps.extend(rng.random_ratio(1, 4).then(|| Step::BlockLimit(pick(rng, &[250, 30_000]))));
+    steps
+}

@@ -1,0 +1,167 @@
+//! Plays the operators of a chain whose committee changes, and springs the faults that wait for each change.
+
+use rand::seq::IteratorRandom;
+use tidewater_chain::testing::TestChain;
+use tidewater_chain::{
+    BlockKind, Change, EpochChangeProof, EpochNumber, EpochRecord, Member, Parameter, Record, SignedVote,
+    ValidatorId, Vote, epoch_of,
+};
+use tidewater_validator::{Event, Message};
+
+use super::HostId;
+use super::faults::Fault;
+use super::host::Input;
+use super::oracle::{Verdict, require};
+use super::succession::{Moment, Step};
+use super::world::{Happening, World};
+
+impl World<'_> {
+    /// Whether the host's keys are not known to be a member's yet, or have been switched off.
+    pub(super) fn is_kept_down(&self, host: HostId) -> bool {
+        let Some(succession) = &self.plan.succession else { return false };
+        let is_founder = usize::from(self.hosts[host].id) < succession.founders.len();
+        self.operators.stopped.contains(&host)
+            || !(is_founder || self.operators.starts.get(&host).is_some_and(|&at| self.now >= at))
+    }
+
+    /// Hands the next proposal to one validator, again and again until it has passed.
+    pub(super) fn operate(&mut self) -> Verdict {
+        let (Some(succession), chain) = (&self.plan.succession, &self.cluster.chain) else { return Ok(()) };
+        let latest = chain.latest_epoch();
+        if succession.leavers_stop && self.now >= self.plan.heal_at {
+            self.hosts
+                .iter()
+                .filter_map(|host| host.process.as_ref())
+                .for_each(|it| self.cluster.tell(it.verifier.chain()));
+        }
+        let Some(steps) = succession.changes.get(latest.number as usize) else { return Ok(()) };
+        let approved = self.operators.approved.entry(latest.number + 1).or_insert_with(|| {
+            let mut unused = succession.stakes()[latest.number as usize].len()..;
+            let mut entry = || self.cluster.entry(unused.next().expect("there is no last"));
+            let member = |id| latest.committee.member(id).expect("a plan names members");
+            let change = |&step: &Step| match step {
+                Step::Admit(stake) => Change::Admit(Member { stake, entry: entry() }),
+                Step::ReplaceKeys(id) => Change::ReplaceKeys { member: member(id), entry: entry() },
+                Step::SetStake(id, stake) => Change::SetStake { member: member(id), stake },
+                Step::BlockLimit(limit) => Change::Set(Parameter::BlockTransfers(limit)),
+            };
+            let test = TestChain { chain: chain.clone(), allocations: Vec::new() };
+            test.approve(
+                test.propose(steps.iter().map(change).chain([Change::Set(Parameter::Protocol(2))]).collect()),
+            )
+        });
+        let event = Event::Proposal(Box::new(approved.clone()));
+        let members = (0..self.hosts.len()).filter(|&host| latest.committee.contains(self.hosts[host].id));
+        // Seldom, so that it has to spread by itself.
+        let host = members.choose(&mut self.rng).filter(|_| rand::Rng::random_ratio(&mut self.rng, 1, 6));
+        host.map_or(Ok(()), |host| self.deliver(host, Input::Event(Box::new(event))))
+    }
+
+    /// Sees what any validator logs. The oracle's chain learns of each epoch here, and checks every signature.
+    pub(super) fn watch_epochs(&mut self, record: &Record) -> Verdict {
+        let (Some(succession), chain) = (&self.plan.succession, &self.cluster.chain) else { return Ok(()) };
+        match record {
+            Record::Epoch(EpochRecord::Change(change)) => {
+                self.operators.boundaries.insert(u64::from(change.epoch) - 1, change.boundary_height);
+                self.reach(change.epoch, Moment::Announced);
+            }
+            Record::Epoch(EpochRecord::Proof(proof)) => {
+                let number = proof.change.epoch;
+                let known = chain.epoch(number.into()).and_then(|it| it.proof.as_ref());
+                if known != Some(proof) {
+                    let checked = chain.check_change(EpochChangeProof::clone(proof), &*self.cluster.verifier);
+                    let added = checked.and_then(|epoch| chain.add_epoch(epoch));
+                    require!(added.is_ok(), "one change", "{added:?} for {proof:?}");
+                }
+                if matches!(proof.block, tidewater_chain::Announcement::Suffix { .. }) {
+                    self.oracle.paths.reach("epoch: a change is proven by a suffix block");
+                }
+                self.operators.boundaries.insert(u64::from(number) - 1, proof.change.boundary_height);
+                let committee = &chain.committee(chain.epoch(number.into()).map_or(0, |it| it.first_slot()));
+                for host in (0..self.hosts.len()).filter(|&host| committee.contains(self.hosts[host].id)) {
+                    if self.is_kept_down(host) && !self.operators.starts.contains_key(&host) {
+                        self.operators.starts.insert(host, self.now + succession.lateness);
+                        self.agenda.add(
+                            self.now + succession.lateness,
+                            Happening::Fault(Fault::Restart(host, None)),
+                        );
+                    }
+                }
+                self.reach(number, Moment::Known);
+            }
+            Record::Epoch(EpochRecord::End(end)) => {
+                let (proven, known) =
+                    (end.verify(&*self.cluster.verifier), chain.timeline().end_of(end.epoch()));
+                require!(
+                    proven.is_ok_and(|it| known.is_none_or(|slot| slot == it.slot)),
+                    "one end",
+                    "{proven:?} after {known:?}"
+                );
+                chain.on_final(&end.boundary);
+                self.oracle.paths.reach(match end.suffix {
+                    Some(_) => "epoch: ended by a suffix block",
+                    None => "epoch: ended by its boundary block",
+                });
+                self.reach(end.epoch() as EpochNumber + 1, Moment::Ended);
+            }
+            Record::Block { header, .. } if header.kind() != BlockKind::Suffix => {
+                let Some(&boundary) = self.operators.boundaries.get(&epoch_of(header.slot)) else {
+                    return Ok(());
+                };
+                if header.height + succession.stifled > boundary {
+                    self.operators.stifled.insert(header.slot);
+                }
+                if header.height + 2 >= boundary {
+                    self.reach(epoch_of(header.slot) as EpochNumber + 1, Moment::Near);
+                }
+            }
+            Record::Final { block, .. } => {
+                chain.on_final(block.header());
+                self.reach(epoch_of(block.id().slot) as EpochNumber, Moment::Begun);
+            }
+            _ => {}
+        }
+        Ok(())
+    }
+
+    fn reach(&mut self, epoch: EpochNumber, moment: Moment) {
+        let Some(succession) =
+            self.plan.succession.as_ref().filter(|_| self.operators.passed.insert((epoch, moment)))
+        else {
+            return;
+        };
+        let due = succession.ambushes.iter().filter(|it| (it.0, it.1) == (epoch, moment));
+        if due.clone().all(|it| self.now + it.2 <= self.plan.heal_at) {
+            due.for_each(|(.., after, fault)| {
+                self.agenda.add(self.now + after, Happening::Fault(fault.clone()))
+            });
+        }
+        if moment == Moment::Begun && succession.leavers_stop {
+            let stakes = &succession.stakes()[epoch as usize];
+            for host in
+                (0..self.hosts.len()).filter(|&host| stakes.get(usize::from(self.hosts[host].id)) == Some(&0))
+            {
+                self.operators.stopped.insert(host);
+                self.agenda.add(self.now, Happening::Fault(Fault::Crash { host, after_commands: 0 }));
+            }
+        }
+    }
+
+    /// What is left of `message` for `to`, if it holds votes that would make a stifled block final: all final votes, and the notar
+    /// votes of just over a fifth of the stake.
+    pub(super) fn stifle(&self, from: ValidatorId, to: ValidatorId, message: &Message) -> Option<Message> {
+        let Message::Votes(votes) = message else { return None };
+        (self.now < self.plan.heal_at && !self.operators.stifled.is_empty()).then_some(())?;
+        let is_muted = |slot| {
+            let committee = self.cluster.chain.committee(slot);
+            let ring = committee.ids().filter(|&id| id > to).chain(committee.ids().filter(|&id| id < to));
+            !committee.exceeds(ring.take_while(|&id| id != from).map(|id| committee.stake(id)).sum(), 20)
+        };
+        let passes = |signed: &&SignedVote| match signed.vote {
+            vote if !self.operators.stifled.contains(&vote.slot()) => true,
+            Vote::Notar(block) => !is_muted(block.slot),
+            vote => !matches!(vote, Vote::Final(_)),
+        };
+        Some(Message::Votes(votes.iter().filter(passes).copied().collect()))
+    }
+}

@@ -1,0 +1,88 @@
+//! What a plan says of changes of committee, and of the faults that wait for them.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use tidewater_chain::{ApprovedProposal, EpochNumber, Height, Slot, Stake, ValidatorId};
+
+use super::faults::Fault;
+use super::{HostId, Micros};
+
+/// One part of a proposal. New keys are those of the next validator that has not been in a committee.
+#[derive(Debug, Clone, Copy)]
+pub(super) enum Step {
+    Admit(Stake),
+    ReplaceKeys(ValidatorId),
+    SetStake(ValidatorId, Stake),
+    BlockLimit(u32),
+}
+
+/// The first time that any honest validator gets so far, on the way to an epoch.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+pub(super) enum Moment {
+    /// It logs a change that a block announces.
+    Announced,
+    /// It logs the change's proof.
+    Known,
+    /// It logs a block two below the boundary.
+    Near,
+    /// It logs the end's proof.
+    Ended,
+    /// It has a final block of the new epoch.
+    Begun,
+}
+
+#[derive(Debug, Clone)]
+pub(super) struct Succession {
+    pub(super) founders: Vec<Stake>,
+    /// The proposal that begins each epoch from 1 on.
+    pub(super) changes: Vec<Vec<Step>>,
+    /// Each fault comes so long after its moment, if all that wait for that moment are over by the healing.
+    pub(super) ambushes: Vec<(EpochNumber, Moment, Micros, Fault)>,
+    /// Until the healing, so many blocks up to each boundary get too few votes to be final by themselves.
+    pub(super) stifled: Height,
+    /// How long after a change is known its newcomers start.
+    pub(super) lateness: Micros,
+    /// Whether those who have left are switched off at the next epoch's first final block. Sleepers then need their sources.
+    pub(super) leavers_stop: bool,
+}
+
+impl Succession {
+    pub(super) fn calm(founders: Vec<Stake>, changes: Vec<Vec<Step>>) -> Self {
+        Self { founders, changes, ambushes: Vec::new(), stifled: 0, lateness: 0, leavers_stop: false }
+    }
+
+    /// Each epoch's stakes, by validator.
+    pub(super) fn stakes(&self) -> Vec<Vec<Stake>> {
+        let mut epochs = vec![self.founders.clone()];
+        for steps in &self.changes {
+            let mut stakes = epochs[epochs.len() - 1].clone();
+            for &step in steps {
+                match step {
+                    Step::Admit(stake) => stakes.push(stake),
+                    Step::ReplaceKeys(id) => {
+                        let stake = std::mem::take(&mut stakes[usize::from(id)]);
+                        stakes.push(stake);
+                    }
+                    Step::SetStake(id, stake) => stakes[usize::from(id)] = stake,
+                    Step::BlockLimit(_) => {}
+                }
+            }
+            epochs.push(stakes);
+        }
+        epochs
+    }
+}
+
+/// What a run has seen of its changes so far.
+#[derive(Default)]
+pub(super) struct Operators {
+    /// The proposal that is to begin each epoch.
+    pub(super) approved: BTreeMap<EpochNumber, ApprovedProposal>,
+    pub(super) passed: BTreeSet<(EpochNumber, Moment)>,
+    /// The boundary height that was last announced for the end of each epoch.
+    pub(super) boundaries: BTreeMap<u64, Height>,
+    pub(super) stifled: BTreeSet<Slot>,
+    /// When each host may first start, if it is a newcomer's.
+    pub(super) starts: BTreeMap<HostId, Micros>,
+    pub(super) stopped: BTreeSet<HostId>,
+}
