@@ -113,7 +113,8 @@ To read only a few, take [the split vote](bugs/bug-23-split-vote.md), [the stand
 - [Blocks that the machines can carry](overload.md): the throttle; *replaced*
 - [Machines that drop bursts](shared-machines.md): several validators behind one queue; partly *replaced*
 - [Flow control from validators' own queues](flow-control.md): how large a block may be, and fixed deadlines; partly *replaced*
-- [Making overload level off](levelling-off.md): seeing queues that are outside the process
+- [Making overload level off](levelling-off.md): seeing queues that are outside the process; *replaced*
+- [Congestion control](congestion-control.md): measuring what links lose and deliver, with no setting
 - [One skipped window must not cost the next](skips-that-spread.md): checks that nobody needed, and a way to check less that we did not take
 - [A leader's core thread must not wait for checks](starved-cores.md): why blocks were half empty on busy machines
 - [The flow, attacked](flow-attacked.md): what liars could do with the pace of sending, the controller and forwarding

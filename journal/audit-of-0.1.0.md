@@ -171,7 +171,7 @@ The reviews of each step up to `1ffa39a` are in this file at `e47e454`.
 
 None had a fork, a lost receipt, a lost block, a wrong answer or a crash. On `95dea17` B3, B5, B11, B14, B16, D7, D16, D38 and D46 broke, and two bugs were new:
 
-- **Faults that were no overload kept blocks small.** In `chaos@851194` 11,354 of 54,918 funded transfers expired, which its `only` hid. [The ceiling](../docs/design/flow.md#after-an-overload) caused it: none expired before it, or with it switched off.
+- **Faults that were no overload kept blocks small.** In `chaos@851194` 11,354 of 54,918 funded transfers expired, which its `only` hid. The ceiling caused it: none expired before it, or with it switched off.
   [The journal](bugs/bug-25-overload.md#faults-that-were-no-overload) has the fixes. On `014f945` that seed ran once more, on busy cores, and paid all.
 - **A node that was starting took connections, and answered none** for up to 1.6 s (D16). That is [bug 48](bugs/bug-48-starting-port.md), and is mended.
 

@@ -148,3 +148,14 @@ It also leaves out the side client, whose new barriers and TypeScript reads shar
 |---|---|
 | The two tests of a later epoch in `machine/tests.rs` start from real epoch changes and a real boundary block, with a replay window of 4 | They put an `Epoch` in place by hand, on a chain that did not know it. Their assertions are the same, with heights counted from the boundary |
 | The simulator's voting rules take an epoch's proven boundary block for certified | It may be final only through a suffix block. No seed without a change is affected |
+
+## Changed with congestion control, not yet reviewed
+
+| change | reason |
+|---|---|
+| The unit tests of `flow` are rewritten. Those of the ceiling, the slow start and the pairs of pings are gone, with the expected failure `after_an_overload_blocks_retreat_from_a_loss_that_is_new` | [Those mechanisms are gone](congestion-control.md). The least limit is 32 and not 250, and workers that get nothing done report that at once |
+| Three expected failures are now plain tests, with the same scenarios and limits: a sudden overload, a long backlog on a tight line, and the backlog of a longer stall. The first two play seeds 1 to 4 | They stopped at the first of 24 seeds that missed. All 24 would take minutes |
+| `machines_that_are_too_slow_drop_datagrams` has machines of 2,000 datagrams a second, not 4,000 | It tests the forecast's queue, which at 4,000 no longer overflows, for blocks shrink first |
+| `assert_nothing_expires` plays seeds 1 to 6 | It played 24, and looked at the first six |
+| A liar's own validator is not told what its links lose | It took the pieces that the liar withheld for congestion, and made the liar's blocks small, which weakened the lie |
+| A test of remaking no longer asserts that the archivist told the validator | Nothing is told any more |

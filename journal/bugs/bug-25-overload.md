@@ -10,7 +10,7 @@
 **The cause.** The controller lowered the network's capacity only if pings showed queues. So only the halving in a stall shrank blocks, and the first final block ended that. The slow start then went back to the *largest* recent block,
 which was one that had begun the overload. And each lost window had all forwarders send again, with credit for four full blocks: in a forecast, the forwards alone were more than the line carried.
 
-**The fix** is [a ceiling](../../docs/design/flow.md#after-an-overload) that each validator reports with its capacity. Windows that are lost though their leaders sent put it at 1.25 times the usual block or a fifth of the one that failed, and it grows by 0.5% a slot while the backlog lasts.
+**The fix** is a ceiling that each validator reports with its capacity. Windows that are lost though their leaders sent put it at 1.25 times the usual block or a fifth of the one that failed, and it grows by 0.5% a slot while the backlog lasts.
 Leaders reckon their queues by it, so forwarders hold back too. Loss, lateness and stalls can all be feigned by liars, so none of them can begin it. That takes the windows of a quarter of the stake, or more turns than liars get.
 
 **The tests.** `a_backlog_does_not_bring_an_overload_back_on_a_line_that_drops_without_queueing` in [`forecast.rs`](../../testing/sim/tests/forecast.rs) is a short form of the first case, for which forecasts have learnt such a line.
@@ -94,7 +94,7 @@ It mends one case of five, and loses more windows in all on the shared line, 31 
 The attack also found two bugs that the ceiling had brought.
 
 **A partition that comes and goes** counted as an overload, and each further spell as a relapse. After three spells of six cuts, blocks held 745 under a load of 1,200, and transfers waited 108 s. With no ceiling they waited 13 s.
-Lost windows alone cannot tell the two apart, but [the pings can](../../docs/design/flow.md#telling-a-partition-from-an-overload), and a partition now wipes the count. After twelve cuts of 1.3 s, the p99 is back at 0.8 s within 3 s of the last heal (seeds 1 and 2).
+Lost windows alone cannot tell the two apart, but the pings can, and a partition now wipes the count. After twelve cuts of 1.3 s, the p99 is back at 0.8 s within 3 s of the last heal (seeds 1 and 2).
 `a_partition_that_comes_and_goes_…` in [`forecast.rs`](../../testing/sim/tests/forecast.rs) holds it to 2 s on 24 seeds. The case of three spells was not rerun. The pings are a sample, so a cut that is much shorter, or leaves barely two fifths silent, can be missed. That was not run.
 
 **Liars who drop pieces, or a wire that loses 8%,** held the ceiling where an overload left it: waits of 112 s, against 50 s among liars who only censor. A loss counted as new if *any* recent block had lost less, and a validator's own blocks lose nothing.
@@ -145,7 +145,7 @@ These were tried or weighed:
 **The cause.** The pings did show those cuts, but the rule for a partition looked only at those that were one to two seconds old, and wanted two fifths of them silent, among others that were answered.
 A cut of 0.8 s fills too little of that sample, and one of all from all has no such contrast.
 
-**The fix.** A lost window counts neither way if the pings of the last two seconds show [a gap](../../docs/design/flow.md#telling-a-partition-from-an-overload). In an overload nearly all pings come back, if late.
+**The fix.** A lost window counts neither way if the pings of the last two seconds show a gap. In an overload nearly all pings come back, if late.
 
 **The test.** `short_cuts_that_stop_the_chain_…` now passes. Nothing expired in 24 seeds of it, nor in 12 each with all cut off from each other, with 30% cut off, and with 40% killed again and again. Before, transfers expired in two and in four seeds of six of the first two.
 

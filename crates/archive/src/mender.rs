@@ -100,10 +100,6 @@ impl Mender {
         }
     }
 
-    pub(crate) fn is_busy(&self) -> bool {
-        self.spell.is_some()
-    }
-
     /// The bytes of history and the time that a share has taken on average, once one has been made.
     pub(crate) fn cost_of_a_share(&self, now: Time) -> Option<(u64, Duration)> {
         let Spell { began_at, shares, bytes, .. } = *self.spell.as_ref()?;

@@ -61,6 +61,16 @@ pub(crate) fn decode<T: BorshDeserialize>(body: &[u8]) -> Result<T, DropReason> 
     borsh::from_slice(body).map_err(|_| DropReason::Malformed)
 }
 
+/// The sender, the session and the counter of a datagram that has them.
+pub(crate) fn parse_header(datagram: &[u8]) -> Option<(u16, [u8; 4], u64)> {
+    use Kind::*;
+    let (Probe | Ack | Data | Errand | Taken | Gauge | Gauged | Half, from) = parse_prefix(datagram)? else {
+        return None;
+    };
+    let (session, rest) = datagram[PREFIX_BYTES..].split_first_chunk()?;
+    Some((from, *session, u64::from_le_bytes(*rest.first_chunk()?)))
+}
+
 /// The kind and the claimed sender. Nothing is authenticated yet.
 pub(crate) fn parse_prefix(datagram: &[u8]) -> Option<(Kind, u16)> {
     use Kind::*;

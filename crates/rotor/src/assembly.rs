@@ -200,12 +200,16 @@ impl Assembler {
         }
     }
 
-    /// How much the slices of `slot` hold that have been heard of, if any has.
-    pub fn sent_bytes(&self, slot: Slot) -> Option<usize> {
-        let headers = self.slots.get(&slot)?.slices.values().map(|slice| &slice.signed.header);
-        headers
-            .map(|it| usize::from(it.needed) * usize::from(it.piece_bytes))
-            .reduce(|sum, bytes| sum + bytes)
+    /// When we first heard of the oldest slice that still lacks pieces, from `slot` on.
+    pub fn incomplete_since(&self, slot: Slot) -> Option<Time> {
+        let slices = self.slots.range(slot..).flat_map(|(_, assembly)| assembly.slices.values());
+        slices.filter(|it| matches!(it.stage, Stage::Collecting(_))).map(|it| it.first_piece_at).min()
+    }
+
+    /// How many pieces it takes to rebuild the slices that were first heard of after `since`.
+    pub fn needed_since(&self, since: Time) -> usize {
+        let slices = self.slots.values().flat_map(|assembly| assembly.slices.values());
+        slices.filter(|it| it.first_piece_at > since).map(|it| usize::from(it.signed.header.needed)).sum()
     }
 
     /// When the highest slice of `slot` so far was first heard of, and whether it is the last.

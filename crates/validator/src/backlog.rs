@@ -4,15 +4,21 @@ use std::collections::{BTreeSet, VecDeque};
 use std::time::Duration;
 
 use crate::policy::Timing;
-use crate::policy::flow::RESTLESS_LAPS;
 use crate::{Source, Time};
+
+/// Certificates spare us work in lumps, so the speed of workers who are behind is taken over so many slots.
+const RESTLESS_LAPS: usize = 3;
+
+/// The fewest and the most signatures in a job. Each costs less in a large one: see `journal/signature-sum.md`.
+const CHECKED_AT_ONCE: [usize; 2] = [16, 2048];
 
 /// The time from one look at the workers to the next.
 #[derive(Debug, Default)]
 struct Lap {
     since: Time,
     done: usize,
-    has_rested: bool,
+    /// For how long no job was waiting.
+    rested: Duration,
     /// A block was notarized before our checks of it were done.
     was_spared: bool,
 }
@@ -22,6 +28,8 @@ struct Lap {
 pub(crate) struct Pace {
     /// The work done a second.
     pub(crate) per_s: f64,
+    /// The same for each second in which they had any. They can do at least that.
+    pub(crate) busy_per_s: f64,
     /// The same over the last few laps in which they had no rest, if a job has waited long. That is all that they can do,
     /// whoever sent the work and however it was timed. Workers that merely stumbled have rested.
     pub(crate) utmost_per_s: Option<f64>,
@@ -32,20 +40,37 @@ pub(crate) struct Pace {
 pub(crate) struct Backlog {
     /// When each unfinished job was handed out, its source, and how much work it is.
     waiting: VecDeque<(Time, Option<Source>, usize)>,
+    /// When a job last ended.
+    ended_at: Time,
     lap: Lap,
     /// The work done a second in the last laps without rest, the latest first.
     restless: VecDeque<f64>,
     was_spared_last_lap: bool,
+    /// How many transfers a slot the workers get through, once that has been measured.
+    capacity: Option<f64>,
 }
 
 impl Backlog {
+    pub(crate) fn set_capacity(&mut self, capacity: f64) {
+        self.capacity = Some(capacity);
+    }
+
+    /// How many of a slice's `signatures` to check in one job. A small slice is cut in four, which costs next to nothing,
+    /// in case the workers have just turned slow. A large one is cut only once they are known to be.
+    pub(crate) fn checked_at_once(&self, signatures: usize) -> usize {
+        let [fewest, most] = CHECKED_AT_ONCE;
+        let part = if signatures < most / 4 { signatures.div_ceil(4) } else { most };
+        self.capacity.map_or(part, |capacity| part.min(capacity as usize / 16)).max(fewest)
+    }
+
     /// `work` is in checks of one transfer.
     pub(crate) fn on_begun(&mut self, now: Time, source: Option<Source>, work: usize) {
-        self.lap.has_rested |= self.waiting.is_empty() && now > self.lap.since;
+        self.count_rest(now);
         self.waiting.push_back((now, source, work));
     }
 
-    pub(crate) fn on_done(&mut self, source: Option<Source>) {
+    pub(crate) fn on_done(&mut self, now: Time, source: Option<Source>) {
+        self.ended_at = now;
         let place = self.waiting.iter().position(|&(_, it, _)| it == source);
         self.lap.done += place.and_then(|place| self.waiting.remove(place)).map_or(0, |(.., work)| work);
     }
@@ -56,7 +81,9 @@ impl Backlog {
         self.lap.was_spared = true;
     }
 
-    pub(crate) fn on_cancelled(&mut self, source: Source) {
+    pub(crate) fn on_cancelled(&mut self, now: Time, source: Source) {
+        self.count_rest(now);
+        self.ended_at = now;
         self.waiting.retain(|it| it.1 != Some(source));
     }
 
@@ -81,17 +108,26 @@ impl Backlog {
         self.waiting.is_empty()
     }
 
+    fn count_rest(&mut self, now: Time) {
+        if self.waiting.is_empty() {
+            self.lap.rested += now.saturating_since(self.ended_at.max(self.lap.since));
+        }
+    }
+
     /// How the workers have done since the last call.
     pub(crate) fn end_lap(&mut self, now: Time, timing: &Timing) -> Pace {
+        self.count_rest(now);
         let lap = std::mem::replace(&mut self.lap, Lap { since: now, ..Lap::default() });
         self.was_spared_last_lap = lap.was_spared;
         // Where the chain waits for our checks, a slot's lateness is all that the timeouts allow, and too late to report.
         let behind = if lap.was_spared { timing.slot } else { timing.behind };
         let is_behind = self.oldest().is_some_and(|begun| now >= begun + behind);
-        let per_s = lap.done as f64 / (now - lap.since).as_secs_f64().max(f64::EPSILON);
+        let (took, has_rested) = (now - lap.since, !lap.rested.is_zero());
+        let [per_s, busy_per_s] = [took, took.saturating_sub(lap.rested)]
+            .map(|it| lap.done as f64 / it.as_secs_f64().max(f64::EPSILON));
         self.restless.push_front(per_s);
-        self.restless.truncate(if lap.has_rested { 0 } else { RESTLESS_LAPS });
+        self.restless.truncate(if has_rested { 0 } else { RESTLESS_LAPS });
         let mean = self.restless.iter().sum::<f64>() / self.restless.len() as f64;
-        Pace { per_s, utmost_per_s: (is_behind && !lap.has_rested).then_some(mean) }
+        Pace { per_s, busy_per_s, utmost_per_s: (is_behind && !has_rested).then_some(mean) }
     }
 }

@@ -24,6 +24,8 @@ pub(crate) struct Context {
     pub(crate) timing: Timing,
     /// How long a round trip waits in queues, as [`crate::peers`] last found. It is zero unless machines are crowded.
     pub(crate) queue: Duration,
+    /// How many transfers a slot the network carries, as [`crate::flow`] last found.
+    pub(crate) network_capacity: usize,
     pub(crate) now: Time,
     /// What the wall clock last read, and when.
     pub(crate) wall_clock: (UnixMs, Time),

@@ -91,7 +91,8 @@ impl Effects {
 
     /// Has the signatures in `batch` checked, and says how many outcomes that will have.
     pub(crate) fn check_signatures(&mut self, source: Source, batch: &Arc<Batch>) -> usize {
-        Signatures::of(source, batch).map(|part| self.run(Job::Signatures(part))).count()
+        let at_once = self.backlog.checked_at_once(batch.ids().len());
+        Signatures::of(source, batch, at_once).map(|part| self.run(Job::Signatures(part))).count()
     }
 
     /// Checks give way to all else, so that a leader's core thread never waits for them. Those that have waited `so_long`
@@ -109,7 +110,7 @@ impl Effects {
 
     /// Nothing waits for the checks of `source` any more.
     pub(crate) fn cancel_checks(&mut self, source: Source) {
-        self.backlog.on_cancelled(source);
+        self.backlog.on_cancelled(self.now, source);
         self.push(Command::Cancel(source));
     }
 

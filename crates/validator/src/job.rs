@@ -9,7 +9,6 @@ use tidewater_ledger::Forwarded;
 use tidewater_rotor::{CodedSlice, Contents, Rebuild, Redundancy};
 use tidewater_votor::{Check, Checked};
 
-use crate::policy::blocks::CHECKED_AT_ONCE;
 use crate::word_check::{WordCheck, WordsChecked};
 
 /// Which threads a job belongs on.
@@ -46,15 +45,11 @@ pub struct Signatures {
 }
 
 impl Signatures {
-    /// All of `batch`, in parts that threads can share.
-    pub(crate) fn of(source: Source, batch: &Arc<Batch>) -> impl Iterator<Item = Self> {
+    /// All of `batch`, in parts of `at_once` that threads can share.
+    pub(crate) fn of(source: Source, batch: &Arc<Batch>, at_once: usize) -> impl Iterator<Item = Self> {
         let count = batch.ids().len();
-        let range = move |start: usize| start..count.min(start + CHECKED_AT_ONCE);
-        (0..count).step_by(CHECKED_AT_ONCE).map(move |at| Self {
-            source,
-            batch: batch.clone(),
-            range: range(at),
-        })
+        let range = move |start: usize| start..count.min(start + at_once);
+        (0..count).step_by(at_once).map(move |at| Self { source, batch: batch.clone(), range: range(at) })
     }
 
     /// The transfers.
@@ -297,9 +292,11 @@ mod tests {
 
     use super::*;
 
+    const CHECKED_AT_ONCE: usize = 1024;
+
     fn signatures(source: Source, transfers: Vec<Transfer>) -> Vec<Job> {
         let batch = Arc::new(Batch::new(&tidewater_chain::Hash::ZERO, transfers));
-        Signatures::of(source, &batch).map(Job::Signatures).collect()
+        Signatures::of(source, &batch, CHECKED_AT_ONCE).map(Job::Signatures).collect()
     }
 
     #[test]

@@ -52,6 +52,7 @@ impl Bench {
             tuning: Tuning::default(),
             timing: Timing::new(test.chain.slot_time()),
             queue: Duration::ZERO,
+            network_capacity: usize::MAX,
             now: Time::ZERO,
             wall_clock: (0, Time::ZERO),
             rng: ChaCha8Rng::seed_from_u64(1),

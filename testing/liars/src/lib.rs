@@ -77,9 +77,14 @@ struct Liar {
     commands: Vec<Command>,
 }
 
+/// The pieces that a liar withholds would look like congestion to its own validator, which would then hold back.
+fn blind_to_congestion(event: Event) -> Event {
+    if matches!(event, Event::Links { .. }) { Event::Tick } else { event }
+}
+
 impl Machine for Liar {
     fn handle(&mut self, now: Time, event: Event, out: &mut Vec<Command>) {
-        let event = self.overhear(now, event, out);
+        let event = self.overhear(now, blind_to_congestion(event), out);
         let mut commands = std::mem::take(&mut self.commands);
         self.validator.handle(now, event, &mut commands);
         for command in commands.drain(..) {

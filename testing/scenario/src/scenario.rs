@@ -202,6 +202,8 @@ pub struct Machines {
     pub machine_datagrams_per_s: Option<u64>,
     /// What a machine may send, in Mbit/s. It can save up a second's worth, and the rest is dropped with no queue.
     pub machine_mbit: Option<u64>,
+    /// With this, that line saves nothing up, and drops what does not fit a queue of so many milliseconds.
+    pub machine_queue_ms: Option<u64>,
     /// The workers take this many times as long as was measured. Above 1, as was measured without AVX-512.
     pub slowdown: u64,
     /// With this, each machine draws how many times as long its workers take, from `slowdown` up to this.
@@ -218,6 +220,7 @@ impl Default for Machines {
             per_machine: 1,
             machine_datagrams_per_s: None,
             machine_mbit: None,
+            machine_queue_ms: None,
             slowdown: 1,
             slowest: None,
             sync_ms: None,

@@ -172,7 +172,6 @@ impl World<'_> {
                 self.oracle.on_archived(&block)?;
                 self.handle(index, Event::Archived(block, finality))
             }
-            Output::Remaking(is_remaking) => self.handle(index, Event::Remaking(is_remaking)),
             Output::DropBelow(height) => {
                 let (tip, first) = (host.disk.height(), host.disk.oldest());
                 host.disk.drop_below(height);

@@ -121,6 +121,38 @@ fn a_backlog_does_not_bring_an_overload_back_on_a_line_that_drops_without_queuei
     assert!(has_bitten && forecast.unanswered == 0 && skipped < 20.0, "{forecast}");
 }
 
+/// Seeds 1 to 4, on the scenario's own machines.
+fn as_written(scenario: Scenario) -> impl Iterator<Item = Forecast> {
+    let options = Options { threads: 1.try_into().ok(), ..Options::default() };
+    (1..=4).map(move |seed| forecast::run(Scenario { seed, ..scenario.clone() }, &options).unwrap())
+}
+
+#[test]
+fn a_sudden_overload_costs_no_two_leaders_in_a_row() {
+    for forecast in as_written(scenario("thin-links.toml")) {
+        let skipped = forecast.honest_leaders_skipped_in_a_row;
+        assert!(skipped < 2, "{skipped} leaders in a row were skipped");
+    }
+}
+
+/// The line carries about 330 transfers a block, and the load takes 280 of them.
+#[test]
+fn a_long_backlog_does_not_bring_an_overload_back_on_a_line_with_little_room() {
+    let load = [(15.0, 700.0), (6.0, 5000.0), (80.0, 700.0)].map(|(seconds, rate)| Step { seconds, rate });
+    let forecast = Some(Machines { per_machine: 8, machine_mbit: Some(16), ..Machines::default() });
+    let scenario = Scenario {
+        validators: 8,
+        load: load.to_vec(),
+        expiry_blocks: 250,
+        forecast,
+        ..scenario("burst-shared.toml")
+    };
+    for forecast in as_written(scenario) {
+        let percent = forecast.figures["honest_slots_skipped_percent"].as_f64().unwrap();
+        assert!(percent <= 8.0, "{percent}% of the slots were skipped");
+    }
+}
+
 #[test]
 fn a_chain_that_had_room_to_spare_carries_more_than_its_usual_load_after_an_overload() {
     let load = [(6.0, 20.0), (2.0, 20_000.0), (8.0, 1000.0)].map(|(seconds, rate)| Step { seconds, rate });
@@ -209,7 +241,7 @@ fn short_cuts(side: Who) -> Scenario {
 }
 
 fn assert_nothing_expires(scenario: Scenario) {
-    for forecast in forecasts(scenario).take(6) {
+    for forecast in (1..=6).map(|seed| play(Scenario { seed, ..scenario.clone() }, 1000, 2).unwrap()) {
         assert!(forecast.unanswered == 0, "{} transfers expired", forecast.unanswered);
     }
 }
@@ -240,14 +272,9 @@ fn the_backlog_of_a_stall_does_not_expire_behind_small_blocks() {
     assert_nothing_expires(long_stall(30.0));
 }
 
-mod known_issues {
-    use super::*;
-
-    #[test]
-    #[should_panic(expected = "transfers expired")]
-    fn nor_does_the_backlog_of_a_longer_stall() {
-        assert_nothing_expires(long_stall(80.0));
-    }
+#[test]
+fn the_backlog_of_a_longer_stall_does_not_expire_either() {
+    assert_nothing_expires(long_stall(80.0));
 }
 
 #[test]
@@ -410,7 +437,7 @@ fn a_partition_stops_the_chain_and_is_not_counted_against_it() {
 
 #[test]
 fn machines_that_are_too_slow_drop_datagrams() {
-    for (rate, drops) in [(100_000, false), (4_000, true)] {
+    for (rate, drops) in [(100_000, false), (2_000, true)] {
         let scenario =
             Scenario { rate: 5000.0, seconds: 2.0, drain_seconds: 1.0, ..scenario("baseline.toml") };
         let (per_machine, threads) = (Some(5), 1.try_into().ok());

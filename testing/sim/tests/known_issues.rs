@@ -22,15 +22,6 @@ fn forecasts(scenario: Scenario) -> impl Iterator<Item = Forecast> {
 }
 
 #[test]
-#[should_panic(expected = "leaders in a row were skipped")]
-fn a_sudden_overload_costs_no_two_leaders_in_a_row() {
-    for forecast in forecasts(scenario("thin-links.toml")) {
-        let skipped = forecast.honest_leaders_skipped_in_a_row;
-        assert!(skipped < 2, "{skipped} leaders in a row were skipped");
-    }
-}
-
-#[test]
 #[should_panic(expected = "were final in one round")]
 fn the_blocks_that_begin_an_overload_are_final_in_one_round() {
     let load = [(8.0, 900.0), (4.0, 6000.0), (4.0, 300.0)].map(|(seconds, rate)| Step { seconds, rate });
@@ -38,20 +29,6 @@ fn the_blocks_that_begin_an_overload_are_final_in_one_round() {
     for forecast in forecasts(scenario) {
         let percent = forecast.figures["one_round_percent"].as_f64().unwrap();
         assert!(percent >= 100.0, "only {percent}% of the blocks were final in one round");
-    }
-}
-
-/// The line carries about 330 transfers a block, and the load takes 280 of them.
-#[test]
-#[should_panic(expected = "of the slots were skipped")]
-fn a_long_backlog_does_not_bring_an_overload_back_on_a_line_with_little_room() {
-    let load = [(15.0, 700.0), (6.0, 5000.0), (80.0, 700.0)].map(|(seconds, rate)| Step { seconds, rate });
-    let forecast = Some(Machines { per_machine: 8, machine_mbit: Some(16), ..Machines::default() });
-    let scenario =
-        Scenario { load: load.to_vec(), expiry_blocks: 250, forecast, ..scenario("burst-shared.toml") };
-    for forecast in forecasts(scenario) {
-        let percent = forecast.figures["honest_slots_skipped_percent"].as_f64().unwrap();
-        assert!(percent <= 8.0, "{percent}% of the slots were skipped");
     }
 }
 

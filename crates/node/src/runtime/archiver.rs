@@ -174,7 +174,6 @@ impl Worker<'_> {
                     }
                 }
                 Output::Block(block, finality) => node.inbox.report(Event::Archived(block, finality)),
-                Output::Remaking(is_remaking) => node.inbox.report(Event::Remaking(is_remaking)),
                 Output::DropBelow(height) => node.disk.submit(&mut vec![Task::DropBelow(height)])?,
                 Output::Count(counter, amount) => node.metrics.count_archive(counter, amount),
             }

@@ -1,7 +1,4 @@
 //! What share of the relayed pieces does not reach us.
-//!
-//! A leader can feign any loss by leaving pieces of its own undealt. So a loss shrinks blocks only as far as those of
-//! the last two leaders both show it.
 
 use tidewater_chain::{Slot, ValidatorId};
 use tidewater_rotor::{Arrivals, Assembler};
@@ -38,22 +35,13 @@ impl Losses {
         self.latest[0] = Some((leader, (100 * (total - relayed) / total.max(1)) as u8));
     }
 
-    /// What the last block lost, whatever its leader made of that.
-    pub(super) fn latest_percent(&self) -> u8 {
-        self.latest[0].map_or(0, |(_, percent)| percent)
-    }
-
-    /// What the blocks of the last two leaders both lost.
-    pub(super) fn percent(&self) -> u8 {
-        self.percents().min().unwrap_or(0)
-    }
-
-    /// What those of either did.
-    pub(super) fn worst_percent(&self) -> u8 {
-        self.percents().max().unwrap_or(0)
-    }
-
-    fn percents(&self) -> impl Iterator<Item = u8> {
-        self.latest.into_iter().map(|it| it.map_or(0, |(_, percent)| percent))
+    /// The loss that leaders should add pieces for. The least code has 1% to spare.
+    ///
+    /// One leader can feign any, but spare pieces cost little unless the line `is_tight`. There they would add to the loss,
+    /// so both leaders' blocks must show it, and the first ten points are left to smaller blocks.
+    pub(super) fn reported(&self, is_tight: bool) -> u8 {
+        let [one, other] = self.latest.map(|it| it.map_or(0, |(_, percent)| percent));
+        let percent = if is_tight { one.min(other).saturating_sub(10) } else { one.max(other) };
+        if percent > 1 { percent } else { 0 }
     }
 }

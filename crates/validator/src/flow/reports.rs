@@ -6,9 +6,12 @@ use std::collections::BTreeMap;
 use tidewater_chain::{Committee, Stake, ValidatorId, ValidatorSet};
 
 use crate::context::Context;
-use crate::policy::flow::{FOLLOWED_PERCENT, LEADERS_TOLD};
+use crate::policy::flow::FOLLOWED_PERCENT;
 use crate::view::View;
 use crate::{Message, Recipients, Report, Time};
+
+/// The present leader and the next ones are told, so that each has heard a few reports before it begins.
+const LEADERS_TOLD: usize = 3;
 
 #[derive(Debug, Default)]
 pub(super) struct Reports {
@@ -22,15 +25,24 @@ impl Reports {
         self.latest.insert(from, (report, now));
     }
 
-    /// Tells the coming leaders, unless all is well.
+    /// Whether our `capacity` has moved too far to wait for the next slot's report.
+    pub(super) fn is_news(&self, cx: &Context, capacity: u32) -> bool {
+        self.latest.get(&cx.me).is_some_and(|&(last, at)| {
+            capacity.abs_diff(last.capacity) > capacity.min(last.capacity) / 4
+                && cx.now >= at + cx.timing.behind
+        })
+    }
+
+    /// Tells the coming leaders, unless all is well and was so the last time.
     pub(super) fn send(&mut self, cx: &mut Context, view: View, report: Report) {
+        let is_well = |it: &Report| it.capacity as usize >= cx.block_limit() && it.lost_percent == 0;
+        let is_news = !(is_well(&report) && self.latest.get(&cx.me).is_none_or(|(last, _)| is_well(last)));
         self.note(cx.now, cx.me, report);
         let next = |&window: &_| Some(view.next_live_window(cx, window));
         let coming = std::iter::successors(Some(view.votor().ready_window()), next).take(LEADERS_TOLD);
         let leaders: ValidatorSet =
             coming.map(|window| cx.leader(window)).filter(|&id| id != cx.me).collect();
-        let is_well = report.capacity as usize >= cx.block_limit() && report.lost_percent == 0;
-        if !is_well && leaders != ValidatorSet::default() {
+        if is_news && leaders != ValidatorSet::default() {
             cx.effects.send_all(Recipients::Many(leaders.iter().collect()), vec![Message::Report(report)]);
         }
     }

@@ -158,8 +158,10 @@ impl Forwarder {
         // Between all validators that is a block, or two slots of the load, however unequal their parts are. A backlog counts
         // for nothing, but a load that rises need not wait until blocks have shown it. Clients choose how steeply it does.
         let inflow = if self.outbox.is_congested(cx.now) { 0 } else { self.courier.inflow(cx.now) };
-        let (usual, steepest_rise) =
-            (self.outbox.usual_per_block(), RISE_BLOCKS * cx.full_block() / self.validators);
+        let (usual, steepest_rise) = (
+            self.outbox.usual_per_block(),
+            RISE_BLOCKS * cx.network_capacity.min(cx.full_block()) / self.validators,
+        );
         let credit = inflow.clamp(usual, usual + steepest_rise) + TRANSFERS_PER_MESSAGE;
         // Nothing is unanswered when we lead ourselves, so little credit would only cut a backlog into crumbs.
         self.courier.aim(cx.leader(window), if cx.leader(window) == cx.me { MAX_AT_ONCE } else { credit });

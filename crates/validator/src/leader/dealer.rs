@@ -7,7 +7,7 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-use tidewater_chain::{SliceHeader, Slot, ValidatorId, quorum};
+use tidewater_chain::{Delivery, SliceHeader, Slot, ValidatorId, quorum};
 use tidewater_rotor::{CodedSlice, Piece, Relays, Seating};
 
 use super::echoes::{Echo, Echoes};
@@ -78,6 +78,14 @@ impl Dealer {
 
     pub(super) fn on_echo(&mut self, now: Time, from: ValidatorId, slot: Slot, slice: u8) {
         self.echoes.hear(now, from, slot, slice);
+    }
+
+    pub(super) fn forget(&mut self, is_over: impl Fn(Slot) -> bool) {
+        self.echoes.forget(is_over);
+    }
+
+    pub(super) fn tally_echoes(&mut self, now: Time) -> Vec<Delivery> {
+        self.echoes.tally(now)
     }
 
     pub(super) fn deadline(&self) -> Option<Time> {

@@ -9,8 +9,10 @@ mod intake;
 use std::collections::BTreeMap;
 use std::time::Duration;
 
+use crate::flow::Shape;
 use tidewater_chain::{
-    Block, BlockId, Committee, Record, Recovered, Slot, TRANSFER_BYTES, Transfer, ValidatorId, Window,
+    Block, BlockId, Committee, Delivery, Record, Recovered, Slot, TRANSFER_BYTES, Transfer, ValidatorId,
+    Window,
 };
 use tidewater_ledger::Forwarded;
 use tidewater_rotor::{CodedSlice, Piece, Redundancy};
@@ -167,13 +169,13 @@ impl Leader {
     /// Builds as far as is due, and returns the slice that has gone to be coded. If that is the last, [`Self::go_on`] follows
     /// once the block is held.
     ///
-    /// `voting_from` is the first slot that we may lead, if any, and `limit` is for a new block.
+    /// `voting_from` is the first slot that we may lead, if any.
     pub(crate) fn poll(
         &mut self,
         cx: &mut Context,
         view: View,
         voting_from: Option<Slot>,
-        (limit, redundancy): (usize, Redundancy),
+        shape: Shape,
     ) -> Option<OwnSlice> {
         self.due = None;
         if self.builder.is_none() && self.intake.window().is_none() {
@@ -182,7 +184,7 @@ impl Leader {
         // A moment of catching up must not cost the block that we have begun, for we could not begin it again.
         let voting_from = voting_from?;
         let building = self.builder.take().filter(|builder| may_lead(view, voting_from, builder.slot()));
-        let mut builder = building.or_else(|| self.begin_window(cx, view, voting_from, limit))?;
+        let mut builder = building.or_else(|| self.begin_window(cx, view, voting_from, shape))?;
         if !matches!(builder.footing(), Footing::Ready(_)) {
             builder.stand_on(footing(view, Window::of(builder.slot())));
         }
@@ -192,13 +194,14 @@ impl Leader {
         // The final chain may have passed its parent by.
         view.ledger().contains(builder.footing().block()).then_some(())?;
         let builder = self.builder.insert(builder);
+        builder.set_limit(shape.limit.min(cx.chain.block_limit(builder.slot())));
         let has_more = builder.fill(cx.now, cx.chain.timeline(), &mut self.intake, view.ledger());
         let Some(Cut { slice, payload, gone_by, is_closing }) = builder.poll(cx.now, cx.clock_ms()) else {
             self.due = if has_more { Some(cx.now) } else { builder.deadline() };
             return None;
         };
         let OwnSlice { slot, index, last, .. } = slice;
-        let redundancy = if is_closing { Redundancy::MOST } else { redundancy };
+        let redundancy = if is_closing { Redundancy::MOST } else { shape.redundancy };
         self.dealer.expect(slot, index, gone_by);
         cx.effects.run(Job::Encode { slot, index, last, payload, redundancy, signer: cx.signer.clone() });
         // The next slice is filled in a call of its own, so that this one leaves first.
@@ -208,7 +211,7 @@ impl Leader {
 
     /// Follows our last slice with the window's next block, if it has one (Algorithm 3, lines 14 to 16). There is no
     /// `closed` block if the slot is no longer live.
-    pub(crate) fn go_on(&mut self, cx: &mut Context, peers: &Peers, closed: Option<&Block>, limit: usize) {
+    pub(crate) fn go_on(&mut self, cx: &mut Context, peers: &Peers, closed: Option<&Block>, shape: Shape) {
         let (Some(builder), Some(block)) = (self.builder.take(), closed) else { return };
         cx.effects.note(Note::Closed(block.id()));
         cx.effects.count(Counter::BlockBytes, block.body().ids().len() * TRANSFER_BYTES);
@@ -220,7 +223,7 @@ impl Leader {
                 true => self.on_cadence.max(cx.now + cx.timing.shortest_block),
                 false => builder.next_close(cx.now),
             };
-            self.builder = Some(self.begin_block(cx, peers, next, close_at, limit).following(cx.now));
+            self.builder = Some(self.begin_block(cx, peers, next, close_at, shape).following(cx.now));
         }
     }
 
@@ -259,7 +262,7 @@ impl Leader {
 
     /// Begins when the window before ours is due to end, which is when forwarders turn to us, or else once ours is ready.
     /// Algorithm 3 waits for the parent, but that is here only when most of our slot has gone.
-    fn begin_window(&mut self, cx: &mut Context, view: View, from: Slot, limit: usize) -> Option<Builder> {
+    fn begin_window(&mut self, cx: &mut Context, view: View, from: Slot, shape: Shape) -> Option<Builder> {
         let (current, window) = (view.votor().ready_window(), self.claim(cx, view, from)?);
         // We sign no further ahead than we may vote, for that is what the fence after a restart allows for.
         if window > current.plus(SKIP_AHEAD_WINDOWS) {
@@ -280,7 +283,7 @@ impl Leader {
         let cadence = turn.map_or(Time::ZERO, |turn| turn.min(cx.now) + cx.timing.slot);
         let close_at = cadence.max(cx.now + cx.timing.shortest_block);
         self.on_cadence = close_at;
-        Some(self.begin_block(cx, view.peers, (window.first(), footing(view, window)), close_at, limit))
+        Some(self.begin_block(cx, view.peers, (window.first(), footing(view, window)), close_at, shape))
     }
 
     fn begin_block(
@@ -289,15 +292,17 @@ impl Leader {
         peers: &Peers,
         (slot, footing): (Slot, Footing),
         close_at: Time,
-        limit: usize,
+        shape: Shape,
     ) -> Builder {
         self.dealer.seat(cx, peers);
         let most = cx.chain.block_limit(slot).min(cx.tuning.block_transfers);
         let slice_pieces = cx.tuning.slice_pieces.max(least_slice_pieces(most));
-        let tuning = Tuning { block_transfers: limit.min(most), slice_pieces, ..cx.tuning };
-        cx.effects.count(Counter::BlocksThrottled, usize::from(limit < most));
+        let tuning = Tuning { block_transfers: shape.limit.min(most), slice_pieces, ..cx.tuning };
+        cx.effects.count(Counter::BlocksThrottled, usize::from(shape.limit < most));
         // A slice that is not full mostly says that we are still here, and every relay sends it to all.
-        let slice_interval = cx.spaced(cx.timing.slice_interval).min(cx.timing.quiet / 2);
+        let longest = cx.timing.quiet / 2;
+        let least = if shape.is_tight { cx.timing.slot / 2 } else { Duration::ZERO };
+        let slice_interval = cx.spaced(cx.timing.slice_interval).max(least).min(longest);
         Builder::new(slot, footing, close_at, Timing { slice_interval, ..cx.timing }, &tuning)
     }
 }
@@ -314,8 +319,17 @@ impl Leader {
     }
 
     /// To be called on every tick.
-    pub(crate) fn repeat_lost_slices(&mut self, cx: &mut Context, peers: &Peers) {
-        self.dealer.repeat_lost(cx, peers);
+    pub(crate) fn repeat_lost_slices(&mut self, cx: &mut Context, view: View) {
+        // Relays refuse the pieces of such a slot, so their echoes would never come.
+        self.dealer.forget(|slot| {
+            slot + 1 < view.consensus.first_uncertified() || view.consensus.is_abandoned(slot)
+        });
+        self.dealer.repeat_lost(cx, view.peers);
+    }
+
+    /// Which echoes have come in time since the last call, and which have not.
+    pub(crate) fn tally_echoes(&mut self, now: Time) -> Vec<Delivery> {
+        self.dealer.tally_echoes(now)
     }
 
     pub(crate) fn flush_dealt(&mut self, cx: &mut Context) {

@@ -7,6 +7,8 @@ use tidewater_chain::{Claim, DEFAULT_BLOCK_LIMIT, Hash, Vote};
 use super::*;
 use crate::testing::{Bench, view};
 
+const SHAPE: Shape = Shape { limit: DEFAULT_BLOCK_LIMIT, redundancy: Redundancy::LEAST, is_tight: false };
+
 /// Leads the first window, and by its log has claimed slots up to `led`.
 struct First(Bench, Leader);
 
@@ -22,7 +24,7 @@ impl First {
     fn poll(&mut self, voting_from: Option<Slot>) -> Option<OwnSlice> {
         let Self(bench, ours) = self;
         ours.expect_transfers(&bench.cx, view!(bench));
-        ours.poll(&mut bench.cx, view!(bench), voting_from, (DEFAULT_BLOCK_LIMIT, Redundancy::LEAST))
+        ours.poll(&mut bench.cx, view!(bench), voting_from, SHAPE)
     }
 
     /// The next block to close within two seconds, on a disk that takes no time.
@@ -33,7 +35,7 @@ impl First {
             let slice = self.poll(voting_from)?;
             let Self(Bench { cx, peers, blocks, .. }, ours) = self;
             let closed = blocks.executor.on_own_slice(cx, slice)?;
-            ours.go_on(cx, peers, Some(&closed), DEFAULT_BLOCK_LIMIT);
+            ours.go_on(cx, peers, Some(&closed), SHAPE);
             Some(closed)
         })
     }
@@ -146,7 +148,7 @@ fn before_our_turn_we_check_only_on_idle_workers_and_say_how_long_our_queue_is()
     bench.wait(Duration::from_secs(1));
     bench.cx.effects.backlog().on_begun(bench.cx.now, None, 1);
     ours.check_forwarded(&mut bench.cx, 1);
-    bench.cx.effects.backlog().on_done(None);
+    bench.cx.effects.backlog().on_done(Time::ZERO, None);
     assert!(bench.cx.effects.backlog().is_empty());
     ours.check_forwarded(&mut bench.cx, 1);
     assert!(!bench.cx.effects.backlog().is_empty());

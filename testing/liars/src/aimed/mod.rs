@@ -153,7 +153,8 @@ impl Aimed {
 }
 
 impl Machine for Aimed {
-    fn handle(&mut self, now: Time, mut event: Event, out: &mut Vec<Command>) {
+    fn handle(&mut self, now: Time, event: Event, out: &mut Vec<Command>) {
+        let mut event = crate::blind_to_congestion(event);
         let Self { scene, tactic, .. } = self;
         scene.now = now;
         if let Event::Message { from, message: Message::Pong { stamp, .. } } = event {

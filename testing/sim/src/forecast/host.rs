@@ -2,6 +2,7 @@
 
 use std::iter;
 use std::sync::Arc;
+use std::time::Duration;
 
 use rand::Rng;
 use rand_chacha::ChaCha8Rng;
@@ -10,8 +11,8 @@ use tidewater_ledger::Ledger;
 use tidewater_scenario::brake::Brake;
 use tidewater_scenario::seed;
 use tidewater_validator::{
-    Admission, Answer, Command, Event, Job, JobQueue, Lane, Machine, Message, Priority, Query, Recipients,
-    Setup, Time, UNSENT_INTERVAL, Validator,
+    Admission, Answer, Command, Event, Job, JobQueue, LINKS_INTERVAL, Lane, Machine, Message, Priority,
+    Query, Recipients, Setup, Time, Validator,
 };
 
 use super::costs::{self, Meter};
@@ -131,7 +132,7 @@ impl<'a> Host<'a> {
             machine,
             started_at: now,
             link: Link::new(
-                self.id,
+                (self.id, self.diary.kills.len() as u32),
                 chain.genesis_committee(),
                 self.stage.link_mbit(self.id),
                 tuning.pace(chain, chain.genesis_committee(), self.id),
@@ -214,8 +215,8 @@ impl<'a> Host<'a> {
         }
         process.link.transmit_until(end, (self.stage, out), &mut self.diary, &mut self.rng);
         if end >= process.look_at {
-            process.look_at = end + UNSENT_INTERVAL.as_nanos() as Nanos;
-            process.link.live_wait(end).inspect(|&waited| process.results.add(end, Event::Unsent(waited)));
+            process.look_at = end + LINKS_INTERVAL.as_nanos() as Nanos;
+            process.results.add(end, process.link.read(end));
         }
         self.process = Some(process);
     }
@@ -246,13 +247,14 @@ impl<'a> Host<'a> {
     fn receive(
         &mut self,
         process: &mut Process,
-        &Arrival { from, ref run, .. }: &Arrival,
+        &Arrival { from, session, counter, ref run, .. }: &Arrival,
         out: &mut Vec<Departure>,
     ) {
         let plan = &self.stage.plan;
         let abroad = plan.role(from).region != plan.role(self.id).region;
-        for datagram in run.messages() {
+        for (counter, datagram) in (counter..).zip(run.messages()) {
             if !(abroad && self.rng.random_bool(plan.scenario.profile.loss_percent / 100.0)) {
+                process.link.meter.record(Duration::from_nanos(process.core), from, session, counter);
                 self.diary.received.count(process.core, &datagram.message, datagram.udp_payload_bytes());
                 self.handle(process, Event::Message { from, message: datagram.message.clone() }, out);
             }

@@ -5,8 +5,8 @@ use std::time::Duration;
 
 use rand::Rng;
 use tidewater_chain::{Committee, ValidatorId};
-use tidewater_net::{self as net, Payload, Run, SendQueue};
-use tidewater_validator::{Message, Priority, Recipients};
+use tidewater_net::{self as net, LossMeter, Payload, Run, SendQueue};
+use tidewater_validator::{Event, Message, Priority, Recipients};
 
 use super::diary::{Diary, Thread};
 use super::stage::Stage;
@@ -39,6 +39,9 @@ impl Payload for Datagram {
 pub(super) struct Arrival {
     pub(super) at: Nanos,
     pub(super) from: ValidatorId,
+    /// The session, and its counter in the first datagram.
+    pub(super) session: [u8; 4],
+    pub(super) counter: u64,
     pub(super) run: Run<Datagram>,
 }
 
@@ -62,15 +65,25 @@ pub(super) struct Link {
     sending_until: Nanos,
     arrivals: Agenda<Arrival>,
     receiving_until: Nanos,
+    session: [u8; 4],
+    counters: Vec<u64>,
+    pub(super) meter: LossMeter,
 }
 
 impl Link {
-    pub(super) fn new(me: ValidatorId, committee: &Committee, mbit: u64, pace: Option<NonZeroU32>) -> Self {
+    pub(super) fn new(
+        (me, life): (ValidatorId, u32),
+        committee: &Committee,
+        mbit: u64,
+        pace: Option<NonZeroU32>,
+    ) -> Self {
         let (mut queue, arrivals) = (SendQueue::new(committee.stakes()), Agenda::new());
         if let Some(limit) = pace {
             queue.limit(limit);
         }
-        Self { me, mbit, queue, sending_until: 0, arrivals, receiving_until: 0 }
+        let (session, counters, meter) =
+            (life.to_le_bytes(), vec![0; committee.size()], LossMeter::new(committee.size()));
+        Self { me, mbit, queue, sending_until: 0, arrivals, receiving_until: 0, session, counters, meter }
     }
 
     /// Queues messages at `now`, which [`Self::transmit_until`] has reached, and says whether there was room.
@@ -85,8 +98,10 @@ impl Link {
         self.queue.try_push(Duration::from_nanos(now), to, priority, datagrams.collect())
     }
 
-    pub(super) fn live_wait(&self, now: Nanos) -> Option<Duration> {
-        self.queue.live_wait(Duration::from_nanos(now))
+    /// What the validator is told of its links.
+    pub(super) fn read(&mut self, now: Nanos) -> Event {
+        let unsent = self.queue.live_wait(Duration::from_nanos(now)).unwrap_or_default();
+        Event::Links { unsent, deliveries: self.meter.read() }
     }
 
     pub(super) fn transmit_until(
@@ -109,7 +124,12 @@ impl Link {
                 self.sending_until += cost.max(bytes * 8_000 / self.mbit);
                 let at =
                     self.sending_until + stage.wire(self.me, to) + Nanos::from(rng.random_range(0..=jitter));
-                out.push(Departure { at: self.sending_until, arrival: Arrival { at, from: self.me, run } });
+                let (from, session, counter) = (self.me, self.session, self.counters[usize::from(to)]);
+                self.counters[usize::from(to)] += run.messages().len() as u64;
+                out.push(Departure {
+                    at: self.sending_until,
+                    arrival: Arrival { at, from, session, counter, run },
+                });
             }
         }
     }

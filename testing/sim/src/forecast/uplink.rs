@@ -7,7 +7,7 @@ use tidewater_scenario::Machines;
 use tidewater_scenario::fault::{Fault, Timed};
 
 use super::link::{Departure, Mail, wire_bytes};
-use super::{Nanos, SECOND};
+use super::{MS, Nanos, SECOND};
 
 /// What a rented machine's queue held. A fan-out to 1,200 peers is longer.
 const QUEUE_DATAGRAMS: u64 = 2_000;
@@ -17,7 +17,7 @@ pub(super) struct Uplink {
     /// Zero if it is no limit.
     datagram_time: Nanos,
     drained_at: Nanos,
-    policer: Option<Policer>,
+    line: Option<Line>,
     /// What the machine's hosts have sent in this step.
     pub(super) departures: Vec<Departure>,
     pub(super) dropped: u64,
@@ -26,20 +26,26 @@ pub(super) struct Uplink {
 impl Uplink {
     pub(super) fn new(machines: &Machines) -> Self {
         let datagram_time = machines.machine_datagrams_per_s.map_or(0, |rate| SECOND / rate.max(1));
-        let policer = machines.machine_mbit.map(|mbit| Policer { mbit: mbit.max(1), paid_at: 0 });
-        Self { datagram_time, drained_at: 0, policer, departures: Vec::new(), dropped: 0 }
+        let line = machines.machine_mbit.map(|mbit| Line {
+            mbit: mbit.max(1),
+            queue: machines.machine_queue_ms.map(|ms| ms * MS),
+            paid_at: 0,
+        });
+        Self { datagram_time, drained_at: 0, line, departures: Vec::new(), dropped: 0 }
     }
 
     pub(super) fn pass_on(&mut self, sides: &Sides, mail: &mut Mail) {
-        if self.datagram_time > 0 || self.policer.is_some() {
+        if self.datagram_time > 0 || self.line.is_some() {
             self.departures.sort_by_key(|departure| departure.at);
         }
         for Departure { at, mut arrival } in self.departures.drain(..) {
             let datagrams = arrival.run.messages().len() as u64;
-            if self.policer.as_mut().is_some_and(|policer| !policer.passes(at, wire_bytes(&arrival.run))) {
+            let Some(delay) = self.line.as_mut().map_or(Some(0), |it| it.delay(at, wire_bytes(&arrival.run)))
+            else {
                 self.dropped += datagrams;
                 continue;
-            }
+            };
+            arrival.at += delay;
             if self.datagram_time > 0 {
                 if self.drained_at > at + QUEUE_DATAGRAMS * self.datagram_time {
                     self.dropped += datagrams;
@@ -55,21 +61,22 @@ impl Uplink {
     }
 }
 
-/// Drops what is too much, and delays nothing, so no ping can see it.
-struct Policer {
+/// Drops what is too much. Without a `queue` it is a policer, which saves up a second's worth and delays nothing.
+struct Line {
     mbit: u64,
+    queue: Option<Nanos>,
     /// When its rate will have paid for all that it has passed.
     paid_at: Nanos,
 }
 
-impl Policer {
-    fn passes(&mut self, now: Nanos, bytes: u64) -> bool {
+impl Line {
+    /// How long so many `bytes` wait, unless they are dropped.
+    fn delay(&mut self, now: Nanos, bytes: u64) -> Option<Nanos> {
         let paid_at = self.paid_at.max(now) + bytes * 8_000 / self.mbit;
-        let passes = paid_at <= now + SECOND;
-        if passes {
+        (paid_at <= now + self.queue.unwrap_or(SECOND)).then(|| {
             self.paid_at = paid_at;
-        }
-        passes
+            self.queue.map_or(0, |_| paid_at - now)
+        })
     }
 }
 

@@ -1,0 +1,138 @@
+//! The congestion window: how many transfers a slot the network carries, and how many it should be given just now.
+//!
+//! There is no limit until there is congestion, so a healthy chain takes any burst. The capacity is then set to what was
+//! delivered, and not to a fraction of what it was. So a leader who floods the network only makes us measure it.
+
+use std::time::Duration;
+
+use crate::Time;
+use crate::policy::flow::LEAST_CAPACITY;
+
+/// By what share the capacity grows with a final block, at the least and at the most. A policer that saves up a second's
+/// worth hides an excess until that is spent. At the least rate the excess is then a sixth, which the code spares.
+const GROWTH: [f64; 2] = [0.005, 0.125];
+
+/// Congestion divides the rate of growth by the first, and also by the second if it makes blocks late.
+const DAMPING: [f64; 2] = [1.5, 5.0];
+
+/// The rate of growth itself grows by this factor, so an overload is forgotten within a minute.
+const ACCELERATION: f64 = 1.06;
+
+/// While congestion makes blocks late, they shrink by this many times the loss, down to an eighth. The gauge lags, and repair
+/// needs the line too.
+const BRAKING: f64 = 7.0;
+
+/// Congestion within so many slots of the last is its aftermath, and says nothing new of the capacity.
+const EPISODE_SLOTS: u32 = 3;
+
+/// The usual size is the mean of about so many blocks.
+const USUAL_BLOCKS: f64 = 16.0;
+
+/// What congestion looks like at one moment.
+#[derive(Debug, Clone, Copy)]
+pub(super) struct Congestion {
+    /// The transfers that leaders have sent in the last slot.
+    pub(super) offered: f64,
+    pub(super) loss: f64,
+    /// It is making blocks late.
+    pub(super) is_harmful: bool,
+}
+
+#[derive(Debug)]
+pub(super) struct CongestionWindow {
+    slot: Duration,
+    capacity: f64,
+    growth: f64,
+    /// The limit during congestion or a stall. Afterwards it doubles with each final block, as in a slow start.
+    brake: f64,
+    /// The mean size of the blocks that became final without congestion, and how many it has counted. No cut goes below it,
+    /// so false alarms do not add up.
+    usual: f64,
+    counted: f64,
+    congested_at: Option<Time>,
+    /// This episode has cut the capacity, and has yet to do harm.
+    is_on_trial: bool,
+}
+
+impl CongestionWindow {
+    /// After a restart a backlog is waiting, so blocks begin at the size of the `last_block`.
+    pub(super) fn new(slot: Duration, last_block: Option<u32>) -> Self {
+        Self {
+            slot,
+            capacity: f64::INFINITY,
+            growth: GROWTH[1],
+            brake: last_block.map_or(f64::INFINITY, |size| LEAST_CAPACITY.max(size.into())),
+            usual: 0.0,
+            counted: 0.0,
+            congested_at: None,
+            is_on_trial: false,
+        }
+    }
+
+    pub(super) fn on_congestion(&mut self, now: Time, Congestion { offered, loss, is_harmful }: Congestion) {
+        if !self.was_congested_within(now, self.slot * EPISODE_SLOTS) {
+            // A leader who sends far more than we can take shows nothing that we did not know. Nor does a loss
+            // while next to nothing is sent.
+            self.is_on_trial = (LEAST_CAPACITY..1.5 * self.capacity).contains(&offered);
+            if self.is_on_trial {
+                self.capacity =
+                    self.capacity.min((offered * (1.0 - loss)).max(self.usual).max(LEAST_CAPACITY));
+                self.growth = (self.growth / DAMPING[0]).max(GROWTH[0]);
+            }
+        }
+        // Where overshooting is harmless, as behind a short queue, it pays to come back quickly.
+        if is_harmful && std::mem::take(&mut self.is_on_trial) {
+            self.growth = (self.growth / DAMPING[1]).max(GROWTH[0]);
+        }
+        self.congested_at = Some(now);
+        let share = if is_harmful { (1.0 - BRAKING * loss).max(1.0 / 8.0) } else { 1.0 - loss };
+        self.brake =
+            self.brake.min(self.capacity.min(offered.max(self.usual)) * share).max(LEAST_CAPACITY / 2.0);
+    }
+
+    /// To be called in each slot of a stall, whatever its cause.
+    pub(super) fn on_stall(&mut self) {
+        self.brake = self.brake.min((self.brake / 2.0).min(self.usual).max(LEAST_CAPACITY));
+    }
+
+    /// A block of so many `transfers` is final, on a chain whose limit is `full`.
+    pub(super) fn on_final(&mut self, now: Time, transfers: u32, full: f64) {
+        // Anyone can make an empty block, and it says nothing of what the chain carries.
+        if transfers > 0 && !self.was_congested_within(now, self.slot * EPISODE_SLOTS) {
+            self.counted = (self.counted + 1.0).min(USUAL_BLOCKS);
+            self.usual += (f64::from(transfers) - self.usual) / self.counted;
+        }
+        if self.was_congested_within(now, self.slot / 2) {
+            return;
+        }
+        if self.brake < self.capacity.min(full) {
+            self.brake = (self.brake * 2.0).max(self.usual);
+        } else {
+            self.brake = f64::INFINITY;
+            self.capacity =
+                if self.capacity < full { self.capacity * (1.0 + self.growth) } else { f64::INFINITY };
+            self.growth = (self.growth * ACCELERATION).min(GROWTH[1]);
+        }
+    }
+
+    pub(super) fn was_congested_within(&self, now: Time, span: Duration) -> bool {
+        self.congested_at.is_some_and(|at| now < at + span)
+    }
+
+    /// Whether congestion has lately done harm, or come again and again. The line is then worth sparing.
+    pub(super) fn is_tight(&self) -> bool {
+        self.growth < GROWTH[1] / 4.0
+    }
+
+    pub(super) fn has_carried(&self) -> bool {
+        self.usual > 0.0 || self.brake.is_finite()
+    }
+
+    pub(super) fn capacity(&self) -> f64 {
+        self.capacity
+    }
+
+    pub(super) fn limit(&self) -> f64 {
+        self.capacity.min(self.brake)
+    }
+}
