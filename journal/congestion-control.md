@@ -31,6 +31,14 @@ Forecasts among eight on five continents, with seeds 21 to 24, which it was not 
 
 On own lines the backlog drains at about 55% to 70% of the best fixed limit's rate, where 80% was the aim. That limit loses pieces all the time, harmlessly, and a quarter more collapses.
 
+Large committees ran once each, on that same earlier form. The last change only removes a trigger there, and **has not been forecast among more than 40.**
+
+| forecast | blocks throttled | p50 / p99, ms |
+|---|---|---|
+| 150 at 48,000/s for 10 s, on shared machines of 40,000 datagrams a second, on a seed that was tuned on | 0 → 0 | → 652 / 978; longest wait 1.5 → 1.4 s |
+| 600 at 57,000/s for 4 s, on shared machines of 60,000, with 1% loss, 8 ms of jitter and workers up to four times slower | 1 → **5** | 749 / 1,147 → 753 / 1,192 |
+| 1,200 | not known: it ran out of 25 GB as the load rose | |
+
 On real processes, `promises/run` ran twice, on earlier forms and a machine with several times more work than cores:
 
 | scenario | first run | second run |
