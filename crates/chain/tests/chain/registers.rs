@@ -81,3 +81,14 @@ fn a_header_with_a_register_that_hides_a_transfer_is_not_its_blocks() {
     let hiding = Header { register: Register::new(&LONG.body().ids()[1..]).root(), ..*LONG.header() };
     assert_eq!(Block::join(&chain().id(), hiding, LONG.body().clone()), None);
 }
+
+#[test]
+fn the_register_of_the_largest_block_shows_what_it_holds_and_what_it_does_not() {
+    let ids = Vec::from_iter((0..MAX_BLOCK_LIMIT + 100).map(|number| Hash::of(&[&number.to_le_bytes()])));
+    let register = Register::new(&ids[..MAX_BLOCK_LIMIT]);
+    let header = Header { transfers: MAX_BLOCK_LIMIT as u32, register: register.root(), ..Header::GENESIS };
+    for (place, id) in ids.iter().enumerate().skip(MAX_BLOCK_LIMIT - 100) {
+        let is_listed = register.excerpt(header, id).lists(&Hash::ZERO, header.id(&Hash::ZERO), id);
+        assert_eq!(is_listed.ok(), Some(place < MAX_BLOCK_LIMIT));
+    }
+}
