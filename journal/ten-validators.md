@@ -77,6 +77,20 @@ These are cores, as medians of that last comparison.
   Those changes are the archive's coding from memory, GFNI, snapshots made from the last one, the hashing of slices and the socket's reads. Only the archive's thread is seen to fall, by 0.01 to 0.02. This processor has no GFNI, and a run is little longer than one interval between snapshots.
 - **Half would be 0.98 cores, so 0.29 more must go.** Checking blocks and HTTP are 0.79 of the 1.26. Each of ten validators takes a tenth of all transfers from clients, so HTTP weighs far more here than among 1,200.
 
+## With signatures in floats, and cheaper leaders and API
+
+The same comparison on such a machine, with `--seconds 30` for lack of time. So neither build took a snapshot, and the table of known keys was still filling.
+
+| commit | cores | p50 / p99 | memory, MB | lag | seconds waited for the host |
+|---|---|---|---|---|---|
+| 0.1.0 | 1.799; 1.837; 1.811 | **2,417 / 14,810; 557 / 835; 544** / 814 | 401; 377; 376 | **175**; 5.6; 5.3 | 318; 47; 19 |
+| `84a65d0f` | 0.958; 0.921; 0.908 | **524** / 789; 517 / 783; 518 / 783 | 392; 384; 390 | 4.2; 3.9; 3.7 | 30; 8; 3 |
+
+**The ratio of the medians is 0.51,** and both valid pairs give 0.501. The old build waited more for the host, which may flatter that. Checking blocks fell from 1.00 cores to 0.39, HTTP from 0.26 to 0.16, the core from 0.19 to 0.13,
+and the workers from 0.18 to 0.10. Memory is about 10 MB more.
+
+With AVX-512 there is only a small stand-in: three validators at 14,400/s for 25 s, on five cores of a busy Xeon. 0.1.0 took 0.52 and 0.51 cores, and `acdae2cb` 0.33 and 0.36, which is **0.67**. Their own clients weigh far more there than among ten.
+
 ## Ten million accounts
 
 These runs had `--validators 5 --accounts 10000000 --seconds 55`. The first of 0.1.0 is void, and the host took processors away during it.
