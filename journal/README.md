@@ -232,7 +232,7 @@ To read only a few, take [the split vote](bugs/bug-23-split-vote.md), [the stand
 
 ## The bugs
 
-The first 47 are numbered by their harm, worst first. Those that are still open are among [the known issues](../README.md#known-issues).
+The first 47 are numbered by their harm, worst first. Those that are still open are among [the known issues](../docs/known-issues.md).
 
 - [1. Restored disks forked the chain](bugs/bug-01-restored-disks.md): an anchor outside the data folder, and no trust on answers alone
 - [2. A validator on its own intact disk waited for an operator](bugs/bug-02-intact-disk.md): the anchor vouches for it, and what that costs a vote

@@ -1,4 +1,4 @@
-//! Forecasts that still miss a promise. Each is expected to fail, and the README's known issues describe it.
+//! Forecasts that still miss a promise. Each is expected to fail, and `docs/known-issues.md` describes it.
 //!
 //! Any change to the validator shifts a seed's run, so each goes through seeds until the first that misses.
 
