@@ -30,6 +30,7 @@ The options that we did not choose were reasoned through, and not built.
 
 - The first 30 seeds failed 25 times for one cause. Newcomers attest to snapshots before they are members, and the tally blamed them, and at times itself, for forgery.
 - One seed in 400 found that the boundary block still counted as final in one place. With a long stretch that only a suffix block had settled, every leader took itself for lagging, and voted to skip its own windows. The chain skipped 2,900 slots in 17 s.
+- A chain that waited at a boundary for its newcomers, and restarted, had lost the one snapshot that they could join from (seed 3,000,580). A validator that starts on a boundary block now takes that snapshot again.
 - The oracle took a boundary block's own certificate for granted. It may have none, if a suffix block in its window was notarized in its place.
 - Found by reading: the signing state has one `led` for all epochs. A new leader that wrote back the value from its start could, after a kill, have led an old window twice.
 - Found by reading: liars could be the first to offer a proof, and then send it slowly. They now choose one source of three at most.
@@ -39,7 +40,12 @@ The options that we did not choose were reasoned through, and not built.
 - **The schedules** are tests in `attacks/boundary.rs`: a committee that shares nobody, late newcomers, an end by a suffix block with a restart of all, an activation delay with nothing final, a power cut of all at
   five moments, a lost disk, and a sleeper. Which fences cover the next epoch is in `votor/tests/model/boundary.rs`, with one window of skipping ahead.
 - **A calm boundary,** simulated among five validators up to 100 ms apart, with a transfer every 50 ms: in four seeds the slowest took 527 to 759 ms until some validator had it final. The boundary ended its window in all four.
-- **Seeds** from 3,000,000 on: of the first 400, 63 drew a block limit whose reports the oracle cannot compare, and which is no longer drawn. One found the fault above. **Seed 3,000,254 fails:** needed newcomers lack blocks that only retired founders hold, and a restart of all has lost every snapshot. Only the archive can give those blocks.
+- **Seeds.** Of 3,000,000 to 3,000,400, 63 drew a block limit whose reports the oracle cannot compare, and which is no longer drawn. The first 300 then passed but one. A run of the next 600 was stopped unfinished, with the one failure above.
+  **Seed 3,000,254 still fails:** needed newcomers lack blocks that only retired founders hold, and a restart of all has lost every snapshot. Only the archive can give those blocks. That is hundreds of seeds, where 50,000 are wanted.
+- **Planted bugs.** Six weaker rules in the validator were each switched on in one build, and each failed a test. Those in `chain` and `snapshot` have not been run.
+- Seeds 0 to 200, which have no change, pass. Their digests were not compared with those from before, and no cost was measured.
+
+The older model in `fence.rs` seems never to let a validator pass its fence, for it works the fence out anew in each state. The first draft of ours copied that, and so found nothing wrong with the weaker rule.
 
 ## What is still needed
 
@@ -49,7 +55,7 @@ Before anyone may start a change:
 |---|---|
 | commands and routes | `propose`, `approve`, `enact`, `validators`; a route that checks a proposal and sends `Event::Proposal`, which itself answers nothing; the epochs' routes and the status |
 | node | Links, names, the pace, the second-copy check and the `total_stake` gauge go by the genesis. They must follow `Chain::latest_epoch`. A newcomer's `identity` must read the folder's epochs, or wait for its sources, before it looks for its key. `load_keys` for a coming committee. `Note::Activated` and `Note::Retired` are not logged. `Held::voted_in` and the trace are unchecked across a jump |
-| store | The label stays at format 6, so 0.1.0 would open a folder that has epochs. It should become 7 with the first record, and then a missing `epochs` file should be an error. Today that is noticed only once the tip is in a later epoch, and **a validator that loses both files between a reconfiguration block and its boundary would vote past it.** No test takes the real store across a boundary. Evidence is kept by index, and not by member |
+| store | No test takes the real store across a boundary, or shows 0.1.0 refusing a folder of format 7. Evidence is kept by index, and not by member. `Error::OtherVersion` names only format 6 |
 | follower | It must call `Image::on` and `Chain::on_final`, keep the epochs, and fetch them on `UnknownEpoch`. Today it takes a reconfiguration block for an empty one. That 0.1.0's follower stops there, and at a later snapshot, is untested |
 | archive | It knows only the genesis committee, and does not run in the simulator's epoch seeds. A leaver is retired after one activation delay, whether or not its shares are handed on |
 | clients, checker | All of [the format](../docs/reference/formats.md#epochs), from the vectors |

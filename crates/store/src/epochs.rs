@@ -55,26 +55,32 @@ pub(crate) fn add(
 #[cfg(test)]
 mod tests {
     use tidewater_chain::testing::TestChain;
-    use tidewater_chain::{Change, Parameter};
+    use tidewater_chain::{Change, Parameter, Record};
 
     use super::*;
 
     #[test]
-    fn either_copy_gives_back_the_epochs_and_two_damaged_ones_are_an_error() {
-        let (test, dir) = (TestChain::new(&[1]), tempfile::tempdir().unwrap());
-        std::fs::create_dir(dir.path().join(crate::folder::CHECKPOINTS)).unwrap();
-        let known = || {
-            let chain = test.chain.at_genesis();
-            restore(dir.path(), &chain).map(|_| chain.epochs().count()).ok()
-        };
-        assert_eq!(known(), Some(1));
-        let proof = test.change(vec![Change::Set(Parameter::Protocol(2))]).proof.clone().unwrap();
-        add(dir.path(), (&test.chain, &Header::GENESIS), &mut Vec::new(), &EpochRecord::Proof(proof))
-            .unwrap();
-        for (name, left) in COPIES.into_iter().zip([Some(2), None]) {
-            assert_eq!(known(), Some(2));
-            std::fs::write(dir.path().join(name), "damage").unwrap();
-            assert_eq!(known(), left);
+    fn either_copy_gives_back_the_epochs_and_a_folder_that_has_lost_both_does_not_open() {
+        let losses: [fn(&Path) -> std::io::Result<()>; 2] =
+            [|it| std::fs::write(it, "damage"), |it| std::fs::remove_file(it)];
+        for lose in losses {
+            let (test, dir) = (TestChain::new(&[1]), tempfile::tempdir().unwrap());
+            let (accounts, data) = (dir.path().join("accounts"), dir.path().join("data"));
+            std::fs::write(&accounts, Vec::from_iter(test.allocations.iter().flat_map(encode))).unwrap();
+            let proof = test.change(vec![Change::Set(Parameter::Protocol(2))]).proof.clone().unwrap();
+            let mut log = crate::open(&data, test.chain.clone(), &accounts, 0).unwrap().log;
+            log.append(&Record::Epoch(EpochRecord::Proof(proof))).unwrap();
+            drop(log);
+            let known = || {
+                let chain = std::sync::Arc::new(test.chain.at_genesis());
+                let opened = crate::open(&data, chain.clone(), &accounts, 0);
+                opened.map(|it| (it.recovered.epochs.len(), chain.epochs().count()))
+            };
+            for name in COPIES {
+                assert_eq!(known().unwrap(), (1, 2));
+                lose(&data.join(name)).unwrap();
+            }
+            assert!(matches!(known(), Err(Error::Epochs(_))));
         }
     }
 }

@@ -392,6 +392,10 @@ impl Validator {
         if !self.is_member() {
             self.reseat();
         }
+        // The chain may be waiting here for newcomers, who need the snapshot that our restart has lost.
+        if self.cx.chain.is_boundary(self.ledger().tip()) {
+            self.snapshots.on_tip(&mut self.cx, self.blocks.ledger());
+        }
         let mut end = None;
         for record in records {
             match record {

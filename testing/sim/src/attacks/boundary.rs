@@ -159,3 +159,19 @@ fn leaders_do_not_give_up_their_windows_for_a_lag_that_only_their_blocks_can_end
         assert!(first.header().skipped_slots().count() < 64, "{:?}", first.header());
     }
 }
+
+/// The members have leapt, so no peer has the first blocks.
+#[test]
+fn a_chain_that_waits_at_a_boundary_for_its_newcomers_certifies_that_snapshot_again_after_a_restart_of_all() {
+    let changes = [turnover().changes, vec![vec![Admit(2), Admit(2)]]].concat();
+    let ambushes = outage(4..8, Moment::Ended, 0, None)
+        .into_iter()
+        .map(|(_, moment, after, it)| (2, moment, after + SECOND, it));
+    let (ambushes, lateness) = (ambushes.collect(), 15 * SECOND);
+    let succession =
+        Succession { ambushes, lateness, leavers_stop: true, ..Succession::calm(vec![1; 4], changes) };
+    passes(
+        &Plan { heal_at: 60 * SECOND, ..Plan::changing(0, succession, 4) },
+        "snapshot: joined from nothing",
+    );
+}
