@@ -180,6 +180,7 @@ To read only a few, take [the split vote](bugs/bug-23-split-vote.md), [the stand
 - [What a JavaScript caller can pass](typescript-arguments.md): a rounded amount, and its siblings
 - [The TypeScript client's statements, and its till's wait](typescript-connections.md): polling, to spare a browser's six connections
 - [Paying a file exactly once](bulk-payout.md): a journal of whole files, and proofs of expiry in bulk
+- [Watching many addresses, and finding one payment](watching.md): sets named by their hash, and dates that leap back
 - [Checking a receipt among 1,200](checking-receipts.md): what is remembered, JavaScript's square roots, and a till that is short of processor
 - [A proven no within ten seconds](till.md): a short proof that a transfer is absent, and the till
 - [Clients that never go back](clients-never-go-back.md): a floor, a barrier before each balance, and signing by a block's date

@@ -14,7 +14,7 @@ from scratch_devnet import devnet, get, wait_until_healthy
 # A schema cannot say which transfers are signed and funded, and a stream refuses bad lines inside a 200.
 SKIPPED_CHECKS = "positive_data_acceptance,negative_data_rejection"
 # These answers never end, and schemathesis reads each to its end.
-ENDLESS_OPERATIONS = "^(follow|follow_account|events)$"
+ENDLESS_OPERATIONS = "^(follow|follow_account|watch|events)$"
 
 
 def fuzz(api, folder):

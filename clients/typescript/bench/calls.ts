@@ -3,13 +3,14 @@
 //     cargo build --release -p tidewater-cli -p tidewater-client --bins --examples
 //     node dist/bench/calls.js VALIDATORS [offline]
 //
-// The live calls go to one validator that holds 99% of the stake. It needs ports 8700 and 8600, and /run/tidewater.
+// The live calls go to one validator that holds 99% of the stake. It needs ports 8700, 8701 and 8600, and /run/tidewater.
 
 import { execFileSync, spawn } from "node:child_process";
 import { once } from "node:events";
 import { mkdirSync, mkdtempSync, readFileSync, rmSync, writeFileSync } from "node:fs";
 import { tmpdir } from "node:os";
 import { join } from "node:path";
+import { createInterface } from "node:readline";
 import type { TestContext } from "node:test";
 import { setTimeout as sleep } from "node:timers/promises";
 import { Account, Chain } from "../src/index.js";
@@ -18,6 +19,7 @@ import * as timed from "./timed.js";
 
 const [validators = "16", only] = process.argv.slice(2);
 const [RELEASE, API] = [join(PACKAGE, "../../target/release"), "http://127.0.0.1:8700"];
+const FOLLOWER = "http://127.0.0.1:8701";
 const INTERFACES = ["`tidewater`", "Rust", "Node.js", "Chromium"] as const;
 const folder = mkdtempSync(join(tmpdir(), "tidewater-calls-"));
 const cleanUps: (() => unknown)[] = [() => rmSync(folder, { recursive: true })];
@@ -52,13 +54,13 @@ function timeProgram(call: string, runs: number, line: (run: number) => string, 
   }
 }
 
-function timeRust(line: string): void {
+function timeRust(line: string, name?: string): void {
   const rows = run("examples/calls", line)
     .split("\n")
     .map((row) => row.split("\t"));
   note(
     "Rust",
-    rows.map(([call, ms]) => [call!, Number(ms)]),
+    rows.map(([call, ms]) => [name ?? call!, Number(ms)]),
   );
 }
 
@@ -84,6 +86,47 @@ async function offline(): Promise<void> {
   note("Node.js", [["check the genesis", performance.now() - began]]);
 }
 
+function start(line: string) {
+  const options = { cwd: join(folder, "live"), env: { XDG_CACHE_HOME: folder } };
+  const child = spawn(join(RELEASE, "tidewater"), line.split(" "), { ...options, stdio: ["ignore", "pipe", "ignore"] });
+  const ended = once(child, "exit");
+  cleanUps.unshift(() => (child.kill("SIGKILL"), ended));
+  return child;
+}
+
+async function startNode(line: string, api: string): Promise<void> {
+  const node = start(line);
+  node.stdout.resume();
+  while (!(await fetch(`${api}/health`).catch(() => undefined))?.ok) {
+    if (node.exitCode !== null) throw new Error(`tidewater ${line} did not start`);
+    await sleep(200);
+  }
+}
+
+/** What a follower lists. Each of `receivers` is paid once more first. */
+async function listed(chainId: string, payer: string, receivers: string[]): Promise<void> {
+  await startNode(`follow --data-dir follower --api ${new URL(FOLLOWER).host} --sources ${API}`, FOLLOWER);
+  const statement = `statement ${payer} --api ${FOLLOWER}`;
+  const from = JSON.parse(run("tidewater", `balance ${payer} --json`, "live")).height + 1;
+  run("tidewater", "pay lines.csv --key payer.key --journal watched", "live");
+  timeProgram("a statement's newest 10", 3, () => `${statement} --newest 10`, "live");
+  timeProgram("find one among 10,000", 3, () => `${statement} --from ${from} --reference none`, "live");
+  for (const count of [100, 10_000]) {
+    const [call, watched] = [`watch ${count.toLocaleString("en")}, each paid once`, receivers.slice(0, count)];
+    write("live/watched.txt", watched.join("\n"));
+    for (let each = 0; each < 3; each++) {
+      const [began, watcher] = [performance.now(), start(`watch watched.txt --from ${from} --api ${FOLLOWER}`)];
+      let seen = 0;
+      for await (const _ of createInterface(watcher.stdout)) if (++seen === count) break;
+      if (seen < count) throw new Error("tidewater watch has ended");
+      note("`tidewater`", [[call, performance.now() - began]]);
+      watcher.kill();
+      timeRust(`watch ${FOLLOWER} ${from}`, call);
+    }
+    await timeTypeScript("watch", JSON.parse(read("live/genesis.json")), chainId, FOLLOWER, watched, from, count);
+  }
+}
+
 async function live(): Promise<void> {
   const key: string = (await readVectors()).keys.account_seed;
   const receivers = Array.from(
@@ -103,13 +146,7 @@ async function live(): Promise<void> {
   );
   write("live/validator.toml", tidewater("config"));
   tidewater("init");
-  const validator = spawn(join(RELEASE, "tidewater"), ["run"], { cwd: join(folder, "live"), stdio: "ignore" });
-  const ended = once(validator, "exit");
-  cleanUps.unshift(() => (validator.kill(), ended));
-  while (!(await fetch(`${API}/health`).catch(() => undefined))?.ok) {
-    if (validator.exitCode !== null) throw new Error("the validator did not start");
-    await sleep(200);
-  }
+  await startNode("run", API);
 
   tidewater(`balance ${receivers[0]}`);
   timeProgram("a balance", 9, () => `balance ${receivers[0]}`, "live");
@@ -129,6 +166,7 @@ async function live(): Promise<void> {
       "live",
     );
   }
+  await listed(chain_id, new Account(key).address, receivers);
   timeRust(`live ${API}`);
   await timeTypeScript("live", JSON.parse(read("live/genesis.json")), chain_id, API, key, receivers[0]);
 }

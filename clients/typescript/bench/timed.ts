@@ -21,6 +21,24 @@ export async function offline(genesis: unknown, id: string, receipts: [unknown, 
   return timings;
 }
 
+/** Lists the transfers of `addresses` from height `from`, until `count` have come. */
+export async function watch(
+  genesis: unknown,
+  id: string,
+  api: string,
+  addresses: string[],
+  from: number,
+  count: number,
+): Promise<Timing[]> {
+  const client = new Client(new Chain(genesis, id), [api]);
+  const read = async () => {
+    let seen = 0;
+    for await (const { transfers } of client.watch(addresses, `${from}`))
+      if ((seen += transfers.length) >= count) break;
+  };
+  return [await time(`watch ${addresses.length.toLocaleString("en")}, each paid once`, read)];
+}
+
 export async function live(genesis: unknown, id: string, api: string, key: string, to: string): Promise<Timing[]> {
   const [chain, payer, timings] = [new Chain(genesis, id), new Account(key), [] as Timing[]];
   const [client, order] = [new Client(chain, [api]), { receiver: to, amount: 1_000 }];

@@ -105,6 +105,8 @@ export const FinalityProof = struct({ header: Header, descendants: list(Header),
 export type FinalityProof = Value<typeof FinalityProof>;
 
 export const Receipt = struct({ transfer: Transfer, index: u32, path: Path, block: FinalityProof });
+/** A receipt without its block. */
+export const Included = struct({ transfer: Transfer, index: u32, path: Path });
 export type Receipt = Value<typeof Receipt>;
 
 export const Block = struct({ proof: FinalityProof, transfers: list(Transfer) });

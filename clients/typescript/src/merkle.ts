@@ -34,15 +34,21 @@ export function* growTree(transfers: Transfer[], index = 0): Steps<{ root: Hash;
 }
 
 /** The root that `path` leads to from leaf `index` of `width`, if the index and the path fit such a tree. */
-function climb(start: Hash, index: number, width: number, path: Hash[]): Hash | undefined {
+function climb(start: Hash, index: number, width: number, path: Hash[], parent = node): Hash | undefined {
   if (index >= width || path.length !== 32 - Math.clz32(width - 1)) return undefined;
   const step = (below: Hash, sibling: Hash, level: number) =>
-    (index >>> level) & 1 ? node(sibling, below) : node(below, sibling);
+    (index >>> level) & 1 ? parent(sibling, below) : parent(below, sibling);
   return path.reduce(step, start);
 }
 
-export function checkInclusion({ transfer, index, path, block: { header } }: Receipt): void {
-  const root = climb(leaf(transfer), index, header.transfers, path);
+/** Hashes each pair once, for the paths of one block share most of their nodes. */
+export function sharedNodes(): typeof node {
+  const known = new Map<string, Hash>();
+  return (left, right) => known.get(left + right) ?? known.set(left + right, node(left, right)).get(left + right)!;
+}
+
+export function checkInclusion({ transfer, index, path, block: { header } }: Receipt, parent = node): void {
+  const root = climb(leaf(transfer), index, header.transfers, path, parent);
   ensure(root === header.root, "NotIncluded", "the path does not lead to the block's root");
 }
 

@@ -1,6 +1,7 @@
 // Asks followers for the pages of a statement. It holds no stream, for a browser has only six connections to a host.
 
 import { items } from "./codec.js";
+import type { Crowd } from "./crowd.js";
 import { sleep } from "./deadline.js";
 import { hasCode, Invalid, Problem, Unanswered } from "./errors.js";
 import type { Api } from "./http.js";
@@ -49,23 +50,35 @@ export class Pages {
   }
 
   /** The pages from `from` on that get anywhere, without end. */
-  async *all(from: string, signal?: AbortSignal): AsyncGenerator<Statement, never> {
-    const { chain, validators } = this.tip;
-    const { slot_ms } = chain.genesis.parameters;
-    for (lastTouched(from); ;) {
-      const [start, { floor }] = [from, this.tip];
-      const page = await validators.ask(async (api) => {
-        for (const began = performance.now(); ; await sleep(slot_ms, api.signal)) {
-          const page = await this.#read(api.inBackground(), start);
-          if (page.transfers.length || blocksPassed(start, page) > 0) return this.#vouched(api, page);
-          if (performance.now() - began > 2 * validators.options.patienceMs) throw new Problem("unavailable");
-        }
-      }, signal);
-      from = page.next;
-      const nextBlockAt = performance.now() + slot_ms;
-      yield { ...page, more: page.more || lastWhole(from) < floor };
-      if (!page.more) await sleep(Math.max(0, nextBlockAt - performance.now()), signal);
+  async *all(from: string, crowd: Crowd, signal?: AbortSignal): AsyncGenerator<Statement, never> {
+    const { slot_ms } = this.tip.chain.genesis.parameters;
+    lastTouched(from);
+    const leave = crowd.join(this.address);
+    try {
+      for (;;) {
+        const { floor } = this.tip;
+        const shared = await crowd.page(this.address, from, signal);
+        const page = shared ?? (await this.#next(from, signal));
+        from = page.next;
+        const nextBlockAt = performance.now() + slot_ms;
+        yield { ...page, more: page.more || lastWhole(from) < floor };
+        if (!shared && !page.more) await sleep(Math.max(0, nextBlockAt - performance.now()), signal);
+      }
+    } finally {
+      leave();
     }
+  }
+
+  /** Polls until the page at `from` gets anywhere. */
+  #next(from: string, signal?: AbortSignal): Promise<Statement> {
+    const { chain, validators } = this.tip;
+    return validators.ask(async (api) => {
+      for (const began = performance.now(); ; await sleep(chain.genesis.parameters.slot_ms, api.signal)) {
+        const page = await this.#read(api.inBackground(), from);
+        if (page.transfers.length || blocksPassed(from, page) > 0) return this.#vouched(api, page);
+        if (performance.now() - began > 2 * validators.options.patienceMs) throw new Problem("unavailable");
+      }
+    }, signal);
   }
 
   /** `page` if it reaches both `floor` and a barrier, or else a newer one. */

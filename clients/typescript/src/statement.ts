@@ -19,7 +19,7 @@ export interface Statement {
 }
 
 /** `HEIGHT.INDEX`, or `HEIGHT` for the start of a block, as a number that orders it. */
-function order(position: string): bigint {
+export function order(position: string): bigint {
   // As a number, the position 5.10 would be 5.1.
   const isExact = typeof position === "string" || typeof position === "bigint" || Number.isSafeInteger(position);
   ensure(isExact, "Malformed", "a position is a string, or a whole height");

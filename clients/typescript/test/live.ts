@@ -109,6 +109,22 @@ export function liveSuite({ genesis, key, apis, follower, liar }: Network, signa
         if (listed.length === 2) break;
       }
       equal(listed, paid.slice(1));
+
+      const others = Array.from({ length: 200 }, () => stranger().address);
+      const start = `${first.block.header.height}`;
+      const collect = async (pages: AsyncIterable<Statement>, count: number) => {
+        const found: Transfer[] = [];
+        for await (const page of pages) if (found.push(...transfersOf(page)) >= count) break;
+        return found;
+      };
+      equal(await collect(client.watch([...others, shop], start), 3), paid);
+      const crowd = [
+        collect(client.statements(shop, start), 3),
+        collect(client.statements(shop, `${second.block.header.height}.${second.index}`), 2),
+        ...others.map((address) => collect(client.statements(address, start), 0)),
+      ];
+      equal(await Promise.all(crowd), [paid, paid.slice(1), ...others.map(() => [])]);
+      await fails(() => client.watch([], start).next(), "Malformed");
     },
     async "bad payments are refused"() {
       const transfer = await sign();

@@ -10,12 +10,15 @@ mod statement;
 mod status;
 mod stream;
 mod transfer;
+mod watch;
 
 pub use barrier::{Barrier, BarrierQuery, MAX_BARRIER_HOPS, MAX_BARRIER_WAIT, MinHeightQuery};
 pub use block::{BlockQuery, BlocksQuery, FinalBlock, FrameError, MAX_FRAME_BYTES, ProofQuery, abridge};
 pub use problem::{Code, Problem};
 pub use query::{Account, Event, EvidenceList, SlotStatus, ValidatorInfo, Validators};
-pub use statement::{DEFAULT_PAGE_TRANSFERS, MAX_PAGE_TRANSFERS, Position, Statement, StatementQuery};
+pub use statement::{
+    DEFAULT_PAGE_TRANSFERS, Leaps, LeapsQuery, MAX_PAGE_TRANSFERS, Position, Statement, StatementQuery,
+};
 pub use status::{
     Cause, Health, Lacking, LinkVersion, Links, Phase, SourceStatus, Stall, Status, Tally, Unanswered,
     Unreachable,
@@ -24,6 +27,9 @@ pub use stream::{HEARTBEAT_INTERVAL, Inclusion, Rejection, StreamEvent};
 pub use transfer::{
     DEFAULT_WAIT_MS, ExcerptsQuery, LookUpQuery, MAX_TRANSFER_JSON_BYTES, MAX_WAIT_MS, SubmitQuery,
     TransferStatus,
+};
+pub use watch::{
+    BadWatchlist, EVENT_STREAM, Included, MAX_WATCHED, WatchPage, WatchQuery, Watchlist, WatchlistSummary,
 };
 
 /// The media type of a stream: one JSON value a line.

@@ -94,3 +94,20 @@ pub struct Statement {
     /// Whether the follower has blocks from `next` on. A page may be short, or empty, and still have more after it.
     pub more: bool,
 }
+
+/// The query of `GET /v1/leaps`.
+#[derive(Debug, Clone, Copy, Default, PartialEq, Eq, Serialize, Deserialize, IntoParams)]
+#[into_params(parameter_in = Query)]
+pub struct LeapsQuery {
+    /// The first height to look at.
+    pub from: u64,
+}
+
+/// The answer of `GET /v1/leaps`. It carries no proof.
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+pub struct Leaps {
+    /// The blocks that may be dated before their parents, in order.
+    pub heights: Vec<u64>,
+    /// No other block up to this height is.
+    pub through: u64,
+}

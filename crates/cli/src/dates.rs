@@ -1,17 +1,19 @@
-//! Dates on the command line: the start that a genesis is given, and how a block's time is shown.
+//! Dates on the command line: the start that a genesis is given, a statement's period, and how a block's time is shown.
 
 use std::time::Duration;
 
 use anyhow::{Context, Result, ensure};
 use tidewater_chain::{BlockTime, PROTOCOL, UnixMs};
-use time::UtcDateTime;
 use time::format_description::well_known::Rfc3339;
+use time::{OffsetDateTime, UtcDateTime};
 
 /// The least number of 13 digits, in 2001. Today in seconds, or with a digit missing, is below it.
 const EARLIEST_START_MS: UnixMs = 1_000_000_000_000;
 
+const DAY_MS: u64 = 86_400_000;
+
 /// Operators may agree on a start so long before the launch. `init` refuses it until it has come.
-const YEAR_MS: u64 = 365 * 86_400_000;
+const YEAR_MS: u64 = 365 * DAY_MS;
 
 /// The flags of `genesis` that say how blocks are dated. No default depends on the clock, for all operators must get one genesis.
 #[derive(clap::Args, Clone, Copy)]
@@ -66,4 +68,34 @@ pub(crate) fn date(unix_ms: UnixMs) -> String {
     let since = Duration::from_millis(unix_ms).try_into().ok();
     let date = since.and_then(|since| UtcDateTime::UNIX_EPOCH.checked_add(since)?.format(&Rfc3339).ok());
     date.unwrap_or_else(|| "after the year 9999".to_owned())
+}
+
+/// When a day in UTC begins, or an instant.
+pub(crate) fn start_of(text: &str) -> Result<UnixMs, &'static str> {
+    read(text, 0)
+}
+
+/// When a day in UTC has ended, or an instant.
+pub(crate) fn end_of(text: &str) -> Result<UnixMs, &'static str> {
+    read(text, DAY_MS)
+}
+
+fn read(text: &str, into_day_ms: u64) -> Result<UnixMs, &'static str> {
+    let unix_ms = |text: &str| {
+        let nanoseconds = OffsetDateTime::parse(text, &Rfc3339).ok()?.unix_timestamp_nanos();
+        Some(u128::try_from(nanoseconds).unwrap_or(0).div_ceil(1_000_000) as UnixMs)
+    };
+    let day = unix_ms(&format!("{}T00:00:00Z", text.trim())).map(|start| start + into_day_ms);
+    day.or_else(|| unix_ms(text.trim()))
+        .ok_or("write a day in UTC as 2027-01-31, or an instant with its zone as 2027-01-31T09:00:00+01:00")
+}
+
+#[test]
+fn a_day_is_whole_and_an_instant_needs_its_zone() {
+    assert_eq!(end_of("2027-01-31"), start_of("2027-02-01"));
+    assert_eq!(end_of("2027-02-01T01:00:00+01:00"), start_of("2027-02-01"));
+    assert_eq!(start_of("1970-01-02T00:00:00.5Z"), Ok(DAY_MS + 500));
+    for text in ["01/02/2027", "2027-02-30", "2027-02-01T09:00:00", "20270201", ""] {
+        assert!(start_of(text).is_err(), "{text}");
+    }
 }

@@ -18,11 +18,13 @@ mod query;
 mod restore;
 mod sign;
 mod signals;
+mod statement;
 mod status;
 mod table;
 mod transfer;
 mod validator;
 mod verify;
+mod watch;
 
 use std::process::ExitCode;
 use std::sync::LazyLock;
@@ -76,7 +78,8 @@ enum Command {
     Attach(sign::Attach),
     Submit(transfer::Submit),
     Balance(query::Balance),
-    Statement(query::ListTransfers),
+    Statement(statement::ListTransfers),
+    Watch(watch::Watch),
     Receipt(query::FetchReceipt),
     Verify(verify::Verify),
     Keygen(keys::Keygen),
@@ -125,6 +128,7 @@ impl Command {
             Self::Submit(command) => block_on(command.run(out)).map_err(Failure::unfinished),
             Self::Balance(command) => block_on(command.run(out)),
             Self::Statement(command) => block_on(command.run(out)),
+            Self::Watch(command) => block_on(command.run(out)),
             Self::Receipt(command) => block_on(command.run(out)).map_err(Failure::unfinished),
             Self::Verify(command) => command.run(out),
             Self::Keygen(command) => command.run(out),

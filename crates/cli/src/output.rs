@@ -43,12 +43,16 @@ impl Output {
 }
 
 /// JSON in printable ASCII. Serde lets through some characters that a terminal obeys.
-fn ascii(data: &Value) -> String {
+pub(crate) fn ascii(json: &impl ToString) -> String {
+    let text = json.to_string();
+    if text.bytes().fold(true, |is_plain, byte| is_plain & matches!(byte, b' '..=b'~')) {
+        return text;
+    }
     let escape = |unit: u16| match u8::try_from(unit) {
         Ok(byte @ b' '..=b'~') => char::from(byte).to_string(),
         _ => format!("\\u{unit:04x}"),
     };
-    data.to_string().encode_utf16().map(escape).collect()
+    text.encode_utf16().map(escape).collect()
 }
 
 /// An error that may quote a stranger's file, made harmless: it cannot steer the terminal, or begin a line.

@@ -2,14 +2,11 @@
 
 use std::path::PathBuf;
 
-use anyhow::{Context, Result, anyhow, ensure};
+use anyhow::{Context, Result, ensure};
 use serde_json::json;
-use tidewater_api::Position;
-use tidewater_chain::{Address, Payment, Receipt, TransferId};
-use tidewater_client::{Error, Fault};
+use tidewater_chain::{Address, TransferId};
 
 use crate::connection::Connection;
-use crate::dates;
 use crate::files;
 use crate::output::{Output, spinner};
 use crate::transfer::{default_receipt_path, show_receipt};
@@ -63,71 +60,6 @@ impl Balance {
             None => client.balance(&self.address).await.context(NOT_CURRENT)?,
         };
         out.show(&format!("{} at height {}", account.balance, account.height), &json!(account))
-    }
-}
-
-/// List an account's transfers, oldest first, from a follower
-///
-/// Each is checked against the genesis. That none is left out is the follower's word.
-#[derive(clap::Args)]
-#[command(mut_arg("endpoints", |api| api.help("Followers to ask, separated by commas. Validators have no statements")))]
-#[command(after_help = "Example:\n  tidewater statement $(tidewater address bob.key) --api 127.0.0.1:8704")]
-pub(crate) struct ListTransfers {
-    /// The account
-    address: Address,
-    /// Where to begin: a block's height, or HEIGHT.INDEX. It is not a date
-    #[arg(long, value_name = "POSITION", default_value = "1")]
-    from: Position,
-    #[command(flatten)]
-    connection: Connection,
-}
-
-impl ListTransfers {
-    pub(crate) async fn run(self, out: Output) -> Result<()> {
-        let (client, mut from) = (self.connection.client()?, self.from);
-        loop {
-            let page =
-                client.statement(&self.address, from).await.map_err(|error| with_remedy(error, self.from))?;
-            page.transfers
-                .iter()
-                .try_for_each(|receipt| out.show(&self.describe(receipt), &json!(receipt)))?;
-            if !page.more {
-                out.reached(page.next.height.saturating_sub(1));
-                return Ok(());
-            }
-            from = page.next;
-        }
-    }
-
-    fn describe(&self, receipt: &Receipt) -> String {
-        let Payment { sender, receiver, amount, reference, .. } = receipt.transfer.payment;
-        let movement = match (sender == self.address, receiver == self.address) {
-            (true, true) => format!("{amount} to itself"),
-            (true, false) => format!("-{amount} to {receiver}"),
-            (false, _) => format!("+{amount} from {sender}"),
-        };
-        let time = receipt.block.header.time;
-        let (date, doubt) = (dates::date(time.unix_ms), dates::doubt(&time));
-        format!("{}  {date}  {movement} for {reference}{doubt}", Position::of(receipt))
-    }
-}
-
-/// Adds the option that would get a statement.
-fn with_remedy(error: Error, from: Position) -> anyhow::Error {
-    let Error::Unanswered(faults) = &error else { return error.into() };
-    let beginnings = faults.iter().filter_map(|(_, fault)| match fault {
-        Fault::BeginsAt(height) => Some(height),
-        _ => None,
-    });
-    let is_short_of_from = |(_, fault): &(_, Fault)| matches!(fault, Fault::Behind { height, .. } if *height < from.height.saturating_sub(1));
-    if let Some(first) = beginnings.min() {
-        anyhow!("{error}\nUse --from {first}, or for earlier transfers name an older follower with --api.")
-    } else if faults.iter().all(|(_, fault)| *fault == Fault::NoStatements) {
-        anyhow!("{error}\nName a follower with --api.")
-    } else if faults.iter().all(is_short_of_from) {
-        anyhow!("{error}\n--from is a block's height, not a date, and no follower has come so far.")
-    } else {
-        error.into()
     }
 }
 

@@ -3,6 +3,8 @@
 //! No row is left out in silence. Each is an address with an amount, is empty, is a comment, is the header or a title above
 //! it, or else is an error.
 
+mod addresses;
+
 use std::num::{IntErrorKind, NonZeroU64};
 use std::path::Path;
 
@@ -13,6 +15,7 @@ use tidewater_chain::{Address, Reference};
 use tidewater_client::{parse_reference, reference_text};
 use tidewater_node::files::line_breaks;
 
+pub(crate) use self::addresses::read_addresses;
 use crate::output::{progress, spinner};
 use crate::{files, keys};
 
@@ -121,14 +124,7 @@ impl Columns {
         let has_references = kind == Kind::Payments;
         let records = records.filter(|(_, cells)| !is_comment(cells));
         for (line, cells) in records.take_while(|(_, cells)| !mentions_address(cells.as_slice())) {
-            let titled = |names: &[&str]| {
-                let has_name = |cell: &str| {
-                    cell.to_lowercase()
-                        .split(|it: char| !it.is_alphabetic())
-                        .any(|word| names.contains(&word))
-                };
-                Vec::from_iter((0..cells.len()).filter(|&at| has_name(&cells[at])))
-            };
+            let titled = |names: &[&str]| columns_named(&cells, names);
             let (addresses, amounts) = (titled(&["address"]), titled(&["amount", "balance"]));
             if addresses.is_empty() || amounts.is_empty() || addresses == amounts {
                 continue;
@@ -155,12 +151,7 @@ impl Columns {
     }
 
     fn read(&self, line: usize, cells: &StringRecord, delimiter: u8) -> Result<Option<Row>> {
-        let hides_rows =
-            |cell: &str| cell.split_once(['\r', '\n']).is_some_and(|(_, below)| mentions_address(below));
-        ensure!(
-            !cells.iter().any(hides_rows),
-            "a quotation mark is not closed, so it takes in the rows below; remove it"
-        );
+        check_quotes(cells)?;
         let cell = |at| cells.get(at).unwrap_or_default().trim();
         let (address, mut amount) = (cell(self.address), cell(self.amount));
         let (header_line, width) = self.header.unwrap_or((0, usize::MAX));
@@ -197,6 +188,24 @@ impl Columns {
             reference.map(|text| parse_reference(text).with_context(|| quoted(text))).transpose()?;
         Ok(Some(Row { line, address, amount: parse_amount(amount)?, reference }))
     }
+}
+
+/// The cells of a header that have one of `names` as a word.
+fn columns_named(cells: &StringRecord, names: &[&str]) -> Vec<usize> {
+    let has_name = |cell: &str| {
+        cell.to_lowercase().split(|it: char| !it.is_alphabetic()).any(|word| names.contains(&word))
+    };
+    Vec::from_iter((0..cells.len()).filter(|&at| has_name(&cells[at])))
+}
+
+fn check_quotes(cells: &StringRecord) -> Result<()> {
+    let hides_rows =
+        |cell: &str| cell.split_once(['\r', '\n']).is_some_and(|(_, below)| mentions_address(below));
+    ensure!(
+        !cells.iter().any(hides_rows),
+        "a quotation mark is not closed, so it takes in the rows below; remove it"
+    );
+    Ok(())
 }
 
 /// Whether two cells may be a number that was typed with commas: `1,000`, `1000,000`, `1,00,000` or `12,50`.

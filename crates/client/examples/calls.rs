@@ -2,6 +2,7 @@
 //!
 //! `calls offline VALIDATORS` makes a chain's genesis, entries and receipts in the current folder, and times their checks.
 //! `calls live URL` times calls to the chain of `live/genesis.json`, as the account of `live/payer.key`.
+//! `calls watch URL FROM` times a follower's list of one payment to each address of `live/watched.txt`.
 
 use std::fs;
 use std::sync::Arc;
@@ -10,6 +11,7 @@ use std::time::Instant;
 use anyhow::{Result, bail};
 use futures_util::{StreamExt, stream};
 use rand::seq::SliceRandom;
+use tidewater_api::{Position, Watchlist};
 use tidewater_chain::testing::{TestChain, account_key, validator_keys};
 use tidewater_chain::{
     AccountKey, Batch, Block, Chain, Claim, Entry, Finality, FinalityProof, Hash, Header, Payment, Receipt,
@@ -28,7 +30,8 @@ async fn main() -> Result<()> {
     match Vec::from_iter(std::env::args().skip(1)).as_slice() {
         [mode, validators] if mode == "offline" => offline(validators.parse()?),
         [mode, url] if mode == "live" => live(url).await,
-        _ => bail!("usage: calls offline VALIDATORS | calls live URL"),
+        [mode, url, from] if mode == "watch" => watch(url, from.parse()?).await,
+        _ => bail!("usage: calls offline VALIDATORS | calls live URL | calls watch URL FROM"),
     }
 }
 
@@ -103,5 +106,18 @@ async fn live(url: &str) -> Result<()> {
         }
         report(call, began);
     }
+    Ok(())
+}
+
+async fn watch(url: &str, from: Position) -> Result<()> {
+    let client = Client::new(Chain::from_json(&fs::read("live/genesis.json")?)?.into(), vec![url.parse()?]);
+    let (text, began) = (fs::read_to_string("live/watched.txt")?, Instant::now());
+    let list = Watchlist::new(text.lines().map(str::parse).collect::<Result<_, _>>()?)?;
+    let (count, mut seen) = (list.summary().addresses as usize, 0);
+    let mut pages = client.watch(list.into(), from);
+    while seen < count {
+        seen += pages.next().await?.transfers.len();
+    }
+    report("watch", began);
     Ok(())
 }

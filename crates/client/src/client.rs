@@ -204,7 +204,11 @@ impl Client {
         self.check_block(validator, self.fetch_block(validator, height, true).await?, height).await
     }
 
-    async fn proof_from(&self, validator: &Endpoint, height: Height) -> Result<FinalityProof, Fault> {
+    pub(crate) async fn proof_from(
+        &self,
+        validator: &Endpoint,
+        height: Height,
+    ) -> Result<FinalityProof, Fault> {
         self.check_header(validator, self.fetch_block(validator, height, false).await?.proof, height).await
     }
 

@@ -11,11 +11,11 @@ use hyper::body::Incoming;
 use hyper::header::{ACCEPT, CONTENT_TYPE};
 use serde::de::DeserializeOwned;
 use tidewater_api::{
-    Account, BINARY, Barrier, Event, EvidenceList, FinalBlock, NDJSON, Position, Problem, SlotStatus,
-    Statement, Status, StreamEvent, TransferStatus,
+    Account, BINARY, Barrier, Event, EvidenceList, FinalBlock, Leaps, NDJSON, Position, Problem, SlotStatus,
+    Statement, Status, StreamEvent, TransferStatus, WatchPage, Watchlist, WatchlistSummary,
 };
 use tidewater_chain::{
-    Address, BalanceProof, Excerpt, Height, Slot, SnapshotCertificate, Transfer, TransferId,
+    Address, BalanceProof, Excerpt, Hash, Height, Slot, SnapshotCertificate, Transfer, TransferId,
 };
 
 use crate::location::Location;
@@ -117,6 +117,23 @@ impl Endpoint {
     pub async fn statements(&self, address: &Address, from: Position) -> Result<Lines<Statement>, Fault> {
         let path = self.with_proof(format!("/v1/accounts/{address}/transfers/stream?from={from}"));
         self.open(&path, NDJSON).await.map(Lines::new).map_err(Fault::of_statement)
+    }
+
+    /// Where blocks' time may have leapt back, from height `from` on. Only a follower knows.
+    pub async fn leaps(&self, from: Height) -> Result<Leaps, Fault> {
+        self.get(&format!("/v1/leaps?from={from}")).await.map_err(Fault::of_statement)
+    }
+
+    /// Gives a follower a set of addresses to watch.
+    pub async fn add_watchlist(&self, list: &Watchlist) -> Result<WatchlistSummary, Fault> {
+        let request = self.location.request(Method::POST, "/v1/watchlists").header(CONTENT_TYPE, BINARY);
+        parse(self.send(request, Full::from(list.to_bytes()).boxed()).await?).await
+    }
+
+    /// The pages of a watchlist that the follower holds, without end.
+    pub async fn watch(&self, id: &Hash, from: Position) -> Result<Lines<WatchPage>, Fault> {
+        let path = self.with_proof(format!("/v1/watchlists/{id}/transfers/stream?from={from}"));
+        self.open(&path, NDJSON).await.map(Lines::new)
     }
 
     /// The proof of an account's balance in the latest snapshot.

@@ -32,6 +32,9 @@ pub enum Fault {
     /// It was asked for a statement, and says that it has none at all.
     #[error("keeps no statements, as validators do not; ask a node that runs `tidewater follow`")]
     NoStatements,
+    /// It was asked to watch addresses, and says that it does not do that.
+    #[error("watches no addresses; ask a node that runs `tidewater follow`, of release 0.2.0 or later")]
+    NoWatchlists,
     /// It says that it started from a snapshot, and has no statements below this height.
     #[error("started from a snapshot, so its statements begin at height {0}")]
     BeginsAt(Height),
@@ -67,7 +70,7 @@ impl Fault {
     pub fn code(&self) -> Option<Code> {
         match self {
             Self::Refused { code, .. } => Some(*code),
-            Self::NoStatements | Self::BeginsAt(_) => Some(Code::NotFound),
+            Self::NoStatements | Self::NoWatchlists | Self::BeginsAt(_) => Some(Code::NotFound),
             Self::Behind { .. } => Some(Code::CatchingUp),
             _ => None,
         }

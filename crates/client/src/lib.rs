@@ -24,7 +24,7 @@
 //! |---|---|
 //! | a receipt, a block, a slot's outcome, evidence, [`Client::proven_balance`] | signatures, checked here |
 //! | [`Error::Expired`] | a page of the register of every block that could have held the transfer, checked here |
-//! | a statement | signatures, for each transfer in it; the follower's word, that none is left out |
+//! | a statement, [`Client::watch`] | signatures, for each transfer in it; the follower's word, that none is left out |
 //! | a height | a proof that the chain has come at least that far; the best of a majority of the validators |
 //! | [`Client::balance`], `None`, [`Error::heard`] | the word of the validators asked |
 //!
@@ -44,6 +44,7 @@ mod expiry;
 mod failover;
 mod heights;
 mod location;
+mod periods;
 mod reader;
 mod receipts;
 mod reference;
@@ -56,6 +57,8 @@ mod stretches;
 mod submit;
 mod transport;
 mod verifier;
+mod watch;
+mod webhook;
 
 pub use batch::{BATCH_TRANSFERS, BATCHES_IN_FLIGHT};
 pub use blocks::{Blocks, ProvenBlock, check_proof};
@@ -72,3 +75,5 @@ pub use stream::{StreamClosed, Submitter};
 pub use stretches::Stretches;
 pub use submit::{TILL_VALIDITY, VALIDITY_BLOCKS};
 pub use verifier::CachingVerifier;
+pub use watch::{Watch, check_watch_page};
+pub use webhook::{Webhook, WebhookError, WebhookSecret};

@@ -1,4 +1,5 @@
-//! What full blocks cost a follower: first as fast as it can take them, and then one every 400 ms.
+//! What full blocks cost a follower: first as fast as it can take them, and then one every 400 ms, while a client
+//! watches a tenth of the accounts.
 //!
 //! The follower is a process of its own, held to two cores. Its sources are stand-ins in this one, so that no validator
 //! competes with it. The certificates are real. The transfers are not signed, for a follower does not check that.
@@ -17,7 +18,7 @@ use std::{env, fs};
 
 use anyhow::Result;
 use rand::Rng;
-use tidewater_api::{Event, FinalBlock, Position};
+use tidewater_api::{Event, FinalBlock, MAX_WATCHED, Position, Watchlist};
 use tidewater_chain::testing::TestChain;
 use tidewater_chain::{
     Accounts, Address, Allocation, Chain, DEFAULT_BLOCK_LIMIT, Genesis, Hash, Header, Height, Payment,
@@ -125,8 +126,13 @@ async fn measure(cores: &str) -> Result<()> {
         busy / seconds
     );
 
+    let list = Watchlist::new((0..MAX_WATCHED as u64).map(address).collect())?;
+    let (began, mut pages) = (Instant::now(), client.watch(list.into(), Position::start_of(OLD_BLOCKS)));
+    while pages.next().await?.next.height <= OLD_BLOCKS {}
+    println!("watching a million addresses: the first block's payments after {:?}", began.elapsed());
+
     let (began, used) = (Instant::now(), processor_seconds(&process)?);
-    let (mut events, mut lags) = (api.events().await?, Vec::new());
+    let (mut events, mut lags, mut watch_lags) = (api.events().await?, Vec::new(), Vec::new());
     for (block, number) in live.into_iter().zip(0..) {
         let due = began + world.test.chain.slot_time() * number;
         tokio::time::sleep_until(due.into()).await;
@@ -134,14 +140,20 @@ async fn measure(cores: &str) -> Result<()> {
         world.blocks.send_modify(|blocks| blocks.push(block));
         assert!(matches!(events.next().await?, Some(Event::Final { header: seen, .. }) if seen == header));
         lags.push(due.elapsed().as_millis());
+        let had = Instant::now();
+        while pages.next().await?.next.height <= header.height {}
+        watch_lags.push(had.elapsed().as_millis());
     }
     indexed(OLD_BLOCKS + LIVE_BLOCKS).await;
     let cores = (processor_seconds(&process)? - used) / began.elapsed().as_secs_f64();
-    lags.sort_unstable();
-    let [p50, p99, most] = [50, 99, 100].map(|percent| lags[(lags.len() - 1) * percent / 100]);
+    let [[p50, p99, most], watched] = [lags, watch_lags].map(|mut lags| {
+        lags.sort_unstable();
+        [50, 99, 100].map(|percent| lags[(lags.len() - 1) * percent / 100])
+    });
     println!(
         "live: {cores:.2} cores; from a block's due time to its receipts {p50} / {p99} / {most} ms (p50, p99, most)"
     );
+    println!("from there to the last of its watched payments, checked: {watched:?} ms");
     let status = fs::read_to_string(format!("{process}/status"))?;
     println!("{}", status.lines().find(|line| line.starts_with("VmHWM")).unwrap_or_default());
     check_statement(&world, &client).await

@@ -12,7 +12,7 @@ use tokio::sync::{Semaphore, mpsc, oneshot};
 use tokio::time::timeout;
 
 use crate::core::{Core, Input};
-use crate::index::Index;
+use crate::index::{Fact, Index};
 use crate::replica::sources_needed;
 use crate::sources::{BARRIER_LIFE, Recall, Sources};
 
@@ -42,6 +42,22 @@ impl Handle {
         // If it is refused, `reply` is dropped with it.
         drop(self.inbox.try_send(Input::Question(Box::new(|core| drop(reply.send(question(core)))))));
         timeout(PATIENCE, answer).await.ok().and_then(Result::ok).ok_or(Code::Busy.into())
+    }
+
+    async fn search(&self, fact: Fact, from: Height, most: usize) -> Result<Mentions, Problem> {
+        if let base @ 1.. = self.index.base
+            && from <= base
+        {
+            let first = base + 1;
+            let detail =
+                format!("this follower began at a snapshot; ask from={first} or later, or ask another");
+            return Err(Problem { first_height: Some(first), ..Problem::new(Code::NotFound, detail) });
+        }
+        // The index is moments behind the receipts. If it is being made again, the answer says how far it has come.
+        let (tip, index) = (self.progress.height(), self.index.clone());
+        let _ = timeout(self.sources.chain().slot_time(), index.reached(tip)).await;
+        let found = timeout(PATIENCE, index.search(fact, from..=tip, most)).await;
+        found.map_err(|_| Code::Busy)?.ok_or(Code::Unavailable.into())
     }
 
     async fn describe(&self) -> Result<Status, Problem> {
@@ -150,21 +166,15 @@ impl Backend for Handle {
     }
 
     fn mentions(&self, address: Address, from: Height, most: usize) -> Asked<'_, Mentions> {
-        Box::pin(async move {
-            if let base @ 1.. = self.index.base
-                && from <= base
-            {
-                let first = base + 1;
-                let detail =
-                    format!("this follower began at a snapshot; ask from={first} or later, or ask another");
-                return Err(Problem { first_height: Some(first), ..Problem::new(Code::NotFound, detail) });
-            }
-            // The index is moments behind the receipts. If it is being made again, the answer says how far it has come.
-            let (tip, index) = (self.progress.height(), self.index.clone());
-            let _ = timeout(self.sources.chain().slot_time(), index.reached(tip)).await;
-            let found = timeout(PATIENCE, index.search(address, from..=tip, most)).await;
-            found.map_err(|_| Code::Busy)?.ok_or(Code::Unavailable.into())
-        })
+        Box::pin(self.search(Fact::mentions(&address), from, most))
+    }
+
+    fn leaps_back(&self, from: Height, most: usize) -> Asked<'_, Mentions> {
+        Box::pin(self.search(Fact::LeapsBack, from, most))
+    }
+
+    fn is_follower(&self) -> bool {
+        true
     }
 
     fn status(&self) -> Asked<'_, Status> {

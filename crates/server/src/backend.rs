@@ -45,9 +45,17 @@ pub trait Backend: Send + Sync {
 
     /// The first blocks from height `from` on, up to `most`, that may hold a transfer to or from `address`.
     fn mentions(&self, _address: Address, _from: Height, _most: usize) -> Asked<'_, Mentions> {
-        let detail =
-            "a validator does not list an account's transfers; ask a node that runs `tidewater follow`";
-        Box::pin(async move { Err(Problem::new(Code::NotFound, detail)) })
+        Box::pin(async { Err(no_statements()) })
+    }
+
+    /// The first blocks from height `from` on, up to `most`, that may be dated before their parents.
+    fn leaps_back(&self, _from: Height, _most: usize) -> Asked<'_, Mentions> {
+        Box::pin(async { Err(no_statements()) })
+    }
+
+    /// Whether it may spend its time on watching addresses, which a validator must not.
+    fn is_follower(&self) -> bool {
+        false
     }
 
     /// How it is doing.
@@ -83,6 +91,11 @@ pub struct Mentions {
     pub places: Vec<Vec<Range<u32>>>,
     /// No other block up to this height has any.
     pub through: Height,
+}
+
+fn no_statements() -> Problem {
+    let detail = "a validator does not list an account's transfers; ask a node that runs `tidewater follow`";
+    Problem::new(Code::NotFound, detail)
 }
 
 /// What is wrong, followed by the code's advice.

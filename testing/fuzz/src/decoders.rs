@@ -61,6 +61,8 @@ pub fn json(bytes: &[u8]) -> bool {
         parse::<api::TransferStatus>(bytes).is_some(),
         parse::<api::SlotStatus>(bytes).is_some(),
         parse::<api::FinalBlock>(bytes).is_some(),
+        parse::<api::WatchPage>(bytes).is_some(),
+        parse::<api::Leaps>(bytes).is_some(),
         parse::<api::Account>(bytes).is_some(),
         parse::<api::Validators>(bytes).is_some(),
         parse::<api::EvidenceList>(bytes).is_some(),

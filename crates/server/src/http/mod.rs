@@ -21,6 +21,8 @@ mod statements;
 mod stream;
 mod transfers;
 mod upload;
+mod watch;
+mod watchlists;
 
 use std::convert::Infallible;
 use std::sync::Arc;
@@ -46,6 +48,7 @@ use self::parameters::Known;
 use self::room::{Room, SMALL_BYTES};
 pub use self::server::{Listener, Server};
 use self::upload::Upload;
+use self::watchlists::Watchlists;
 use crate::desk::Desk;
 use crate::gate::Gate;
 use crate::service::Service;
@@ -57,6 +60,7 @@ struct Api {
     node: Arc<Service>,
     desk: Desk,
     room: Room,
+    watchlists: Watchlists,
     upload: Upload,
     /// For the bundles of snapshots that wait for `room` and `upload`.
     bundle_turns: Gate,
@@ -101,6 +105,7 @@ fn router(node: Arc<Service>, desk: Desk, room: Room) -> Router {
         node,
         desk,
         room,
+        watchlists: Watchlists::new(),
         genesis,
         validators,
     });
@@ -115,6 +120,10 @@ fn router(node: Arc<Service>, desk: Desk, room: Room) -> Router {
         .routes(routes!(queries::account))
         .routes(routes!(statements::statement))
         .routes(routes!(statements::follow_account))
+        .routes(routes!(statements::leaps))
+        .routes(routes!(watchlists::add_watchlist))
+        .routes(routes!(watch::watch_page))
+        .routes(routes!(watch::watch))
         .routes(routes!(queries::balance_proof))
         .routes(routes!(snapshots::latest_snapshot))
         .routes(routes!(snapshots::bundle))

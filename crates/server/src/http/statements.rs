@@ -3,13 +3,15 @@
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
+use axum::Json;
 use axum::body::Bytes;
 use axum::extract::{Path, Query, State};
 use axum::response::Response;
 use futures_util::StreamExt;
 use futures_util::stream::{iter, unfold};
 use tidewater_api::{
-    Code, MinHeightQuery, NDJSON, Position, Problem, ProofQuery, Statement, StatementQuery, write_line,
+    Code, Leaps, LeapsQuery, MinHeightQuery, NDJSON, Position, Problem, ProofQuery, Statement,
+    StatementQuery, write_line,
 };
 use tidewater_chain::{Address, FinalityProof, Receipt};
 use tokio::time::{sleep, timeout};
@@ -79,6 +81,17 @@ pub(super) async fn follow_account(
         }
     });
     Ok(streaming(NDJSON, iter(is_reached.then_some(first)).chain(rest)))
+}
+
+/// Where blocks' time may have leapt back.
+///
+/// Only a follower has this route. Between these heights dates never fall, so a date can be found by bisection. Ask again
+/// from the height after `through`.
+#[utoipa::path(get, path = "/v1/leaps", tag = "follower", params(LeapsQuery),
+    responses((status = 200, description = "The first of them", body = Leaps)))]
+pub(super) async fn leaps(State(api): Shared, Query(query): Query<LeapsQuery>) -> Reply<Json<Leaps>> {
+    let Mentions { heights, through, .. } = api.node.backend.leaps_back(query.from, MAX_PAGE_BLOCKS).await?;
+    Ok(Json(Leaps { heights, through }))
 }
 
 /// A page's `next` tells its reader that all blocks before it exist. So there is no page from beyond our next block.

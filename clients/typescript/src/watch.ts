@@ -1,0 +1,95 @@
+// Asks followers for the transfers of many accounts at once. A request waits for its block, so no stream is held.
+
+import { bool, items, string, struct } from "./codec.js";
+import { ensure, hasCode, Problem } from "./errors.js";
+import { Address, Hash, Included, type Receipt } from "./formats.js";
+import type { Api, Json } from "./http.js";
+import { checkInclusion, sharedNodes } from "./merkle.js";
+import { order, type Statement } from "./statement.js";
+import { inTurns, type Steps } from "./steps.js";
+import { ABRIDGED, type Stretches } from "./stretches.js";
+import type { Tip } from "./tip.js";
+import { checkProof } from "./verify.js";
+
+const MOST_WATCHED = 1_000_000;
+const NO_WATCHLISTS = "watches no addresses; ask a node that runs `tidewater follow`, of release 0.2.0 or later";
+const PageEnd = struct({ next: string, more: bool });
+
+export function* readAddresses(given: Iterable<string>): Steps<Set<Address>> {
+  ensure(typeof given === "object" && given?.[Symbol.iterator], "Malformed", "expected a list of addresses");
+  const addresses = new Set<Address>();
+  for (const address of given) {
+    yield void addresses.add(Address.read(address));
+    ensure(addresses.size <= MOST_WATCHED, "Malformed", `a watchlist holds ${MOST_WATCHED} addresses at most`);
+  }
+  ensure(addresses.size, "Malformed", "there is no address to watch");
+  return addresses;
+}
+
+/** One set of addresses, and its pages. */
+export class Watchlist {
+  /** By URL, so that no liar's id is asked of another. */
+  readonly #ids = new Map<string, Hash>();
+
+  constructor(
+    readonly stretches: Stretches,
+    readonly tip: Tip,
+    readonly addresses: ReadonlySet<Address>,
+  ) {}
+
+  /** The page at `from`, once a follower has its block. */
+  async page(from: string, signal?: AbortSignal): Promise<Statement> {
+    order(from);
+    const question = async (api: Api) => {
+      const page = await this.#fetch(api.sparing().inBackground(), from);
+      const block = await this.stretches.complete(api, page.block);
+      return inTurns(this.#check(from, { ...page, block }), api.signal);
+    };
+    return this.tip.validators.ask(question, signal);
+  }
+
+  async #fetch(api: Api, from: string): Promise<Json> {
+    const read = (id: Hash) => api.request(`/v1/watchlists/${id}/transfers?from=${from}&${ABRIDGED}`);
+    const known = this.#ids.get(api.url);
+    try {
+      if (known) return await read(known);
+    } catch (error) {
+      if (!hasCode(error, ["not_found"])) throw error;
+    }
+    const { id } = await api
+      .once()
+      .request("/v1/watchlists", [...this.addresses])
+      .catch((error) => {
+        throw hasCode(error, ["not_found"]) ? new Problem("not_found", 0, NO_WATCHLISTS) : error;
+      });
+    this.#ids.set(api.url, Hash.read(id));
+    // Another node behind the same URL may lack the list, which is no refusal.
+    return read(Hash.read(id)).catch((error) => {
+      throw hasCode(error, ["not_found"]) ? new Problem("unavailable") : error;
+    });
+  }
+
+  *#check(from: string, page: Json): Steps<Statement> {
+    const [block, end] = [yield* checkProof(this.tip.chain, page.block), PageEnd.read(page)];
+    const [{ header }, transfers, nodes] = [block, [] as Receipt[], sharedNodes()];
+    let least = order(from);
+    for (const unread of items(page.transfers)) {
+      const receipt = { ...Included.read(unread), block };
+      const { sender, receiver } = receipt.transfer.payment;
+      const isWatched = this.addresses.has(sender) || this.addresses.has(receiver);
+      ensure(isWatched, "WrongTransfer", "a transfer is of no watched account");
+      checkInclusion(receipt, nodes);
+      const place = order(`${header.height}.${receipt.index}`);
+      ensure(place >= least, "WrongTransfer", "a transfer is repeated, or out of order");
+      least = place + 1n;
+      yield void transfers.push(receipt);
+    }
+    // Or a liar could hold the reader with empty pages that pass one transfer each, or send it into the future.
+    const next = order(end.next);
+    const endsWithin = transfers.length > 0 && next < order(`${header.height}.${header.transfers}`);
+    const endsWell = next >= least && next > order(from) && (endsWithin || next === order(`${header.height + 1}`));
+    ensure(endsWell, "Malformed", "the page does not end in its block");
+    this.tip.note(header);
+    return { transfers, ...end };
+  }
+}

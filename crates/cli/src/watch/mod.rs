@@ -1,0 +1,229 @@
+//! Being told of the payments of many addresses.
+
+mod cursor;
+
+use std::io::{self, Write};
+use std::num::NonZeroUsize;
+use std::path::PathBuf;
+use std::sync::Arc;
+use std::time::{Duration, Instant};
+
+use anyhow::{Context, Result, bail, ensure};
+use serde::Serialize;
+use tidewater_api::{Position, WatchPage, Watchlist};
+use tidewater_chain::{Address, Hash, Payment, Receipt, TransferId};
+use tidewater_client::{Client, Error, Fault, Webhook, reference_text};
+use tokio::sync::watch;
+
+use self::cursor::Cursor;
+use crate::connection::Connection;
+use crate::output::{self, Output};
+use crate::{dates, files, table};
+
+const LEAST_RETRY_PAUSE: Duration = Duration::from_millis(250);
+const MOST_RETRY_PAUSE: Duration = Duration::from_secs(30);
+/// A failure that lasts is told of again after this long.
+const REMINDER: Duration = Duration::from_secs(30);
+
+/// Print the payments to and from many addresses as they happen, or post them to a webhook
+///
+/// Each is checked against the genesis. That none is left out is the follower's word. With --cursor, each is delivered at
+/// least once and in order, however the program is stopped.
+#[derive(clap::Args)]
+#[command(mut_arg("endpoints", |api| api.help("Followers to ask, separated by commas. Validators watch nothing")))]
+#[command(after_help = "Examples:\n  tidewater watch merchants.csv --api 127.0.0.1:8704\n  \
+    tidewater watch merchants.csv --cursor hook.cursor --webhook https://shop.example/paid --secret hook.secret")]
+pub(crate) struct Watch {
+    /// Up to a million addresses: one a line, or in a CSV file's column `address`
+    file: PathBuf,
+    /// Where to record how far it has come. If the file exists, it goes on from there
+    #[arg(long, value_name = "FILE")]
+    cursor: Option<PathBuf>,
+    /// Where to begin if no cursor has been saved: a block's height, or HEIGHT.INDEX [default: the next block]
+    #[arg(long, value_name = "POSITION")]
+    from: Option<Position>,
+    /// Post the payments here, each message again and again until it gets a status of 2xx
+    #[arg(long, value_name = "URL", env = "TIDEWATER_WEBHOOK", hide_env_values = true, requires_all = ["cursor", "secret"])]
+    webhook: Option<String>,
+    /// The file of the secret that signs the webhook's messages, as `openssl rand -base64 32` prints it
+    #[arg(long, value_name = "FILE", requires = "webhook")]
+    secret: Option<PathBuf>,
+    /// The most payments in one message. Each takes about 3 kB
+    #[arg(long, value_name = "N", default_value = "25", requires = "webhook")]
+    batch: NonZeroUsize,
+    #[command(flatten)]
+    connection: Connection,
+}
+
+/// One payment, as a program gets it.
+#[derive(Serialize)]
+struct Notice {
+    id: TransferId,
+    position: Position,
+    time: String,
+    /// Whether the receiver is watched.
+    incoming: bool,
+    /// Whether the sender is.
+    outgoing: bool,
+    sender: Address,
+    receiver: Address,
+    amount: String,
+    reference: String,
+    receipt: Receipt,
+}
+
+#[derive(Serialize)]
+struct Message<'a> {
+    payments: &'a [Notice],
+}
+
+struct Courier {
+    client: Client,
+    list: Arc<Watchlist>,
+    webhook: Option<Webhook>,
+    batch: usize,
+    out: Output,
+}
+
+impl Watch {
+    pub(crate) async fn run(self, out: Output) -> Result<()> {
+        let list = Watchlist::new(table::read_addresses(&self.file)?);
+        let list = Arc::new(list.with_context(|| self.file.display().to_string())?);
+        let (webhook, client) = (self.webhook()?, self.connection.client()?);
+        let opened = self.cursor.as_ref().map(|path| Cursor::open(path, client.chain().id())).transpose()?;
+        let (cursor, saved) = opened.map_or((None, None), |(cursor, saved)| (Some(cursor), saved));
+        let from = match saved {
+            Some(saved) => saved,
+            None => {
+                let next = client.height().await? + 1;
+                let from = self.from.unwrap_or(Position::start_of(next));
+                ensure!(
+                    from.height <= next,
+                    "--from is a block's height, not a date, and the chain has come only to {}",
+                    next - 1
+                );
+                cursor.iter().try_for_each(|it| it.save(from))?;
+                from
+            }
+        };
+        let count = list.summary().addresses;
+        let addresses = if count == 1 { "address" } else { "addresses" };
+        out.waiting(&format!("Watching {count} {addresses} from position {from}."));
+
+        let (delivered, unsaved) = watch::channel(from);
+        let mut saver = tokio::spawn(keep_saving(cursor, unsaved));
+        let courier = Courier { client, list, webhook, batch: self.batch.get(), out };
+        let outcome = tokio::select! {
+            outcome = courier.deliver_all(from, delivered) => outcome,
+            failure = &mut saver => return failure?,
+        };
+        saver.await?.and(outcome)
+    }
+
+    fn webhook(&self) -> Result<Option<Webhook>> {
+        let Some((url, path)) = self.webhook.as_ref().zip(self.secret.as_ref()) else { return Ok(None) };
+        let secret = files::read_text(path)?.parse().with_context(|| path.display().to_string())?;
+        Ok(Some(Webhook::new(url, secret)?))
+    }
+}
+
+/// Saves the latest position until there are no more. No payment waits for the disk.
+async fn keep_saving(mut cursor: Option<Cursor>, mut positions: watch::Receiver<Position>) -> Result<()> {
+    while positions.changed().await.is_ok() {
+        let (Some(held), next) = (cursor.take(), *positions.borrow_and_update()) else { continue };
+        let save = move || {
+            // If stdout is a file, a power cut must not take lines that the cursor has passed.
+            let _ = rustix::fs::fsync(io::stdout());
+            held.save(next).map(|()| held)
+        };
+        cursor = Some(tokio::task::spawn_blocking(save).await??);
+    }
+    Ok(())
+}
+
+impl Courier {
+    async fn deliver_all(&self, from: Position, delivered: watch::Sender<Position>) -> Result<()> {
+        let (mut pages, mut told) = (self.client.watch(self.list.clone(), from), None::<Instant>);
+        loop {
+            match pages.next().await {
+                Ok(page) => {
+                    if told.take().is_some() {
+                        self.out.waiting("A follower answers again.");
+                    }
+                    self.deliver(&page, &delivered).await?;
+                    delivered.send_replace(page.next);
+                }
+                Err(error) if has_no_follower(&error) => bail!("{error}\nName a follower with --api."),
+                Err(error) if told.is_none_or(|at| at.elapsed() >= REMINDER) => {
+                    told = Some(Instant::now());
+                    self.out
+                        .waiting(&format!("Still trying, from position {}: {error}", *delivered.borrow()));
+                }
+                Err(_) => {}
+            }
+        }
+    }
+
+    async fn deliver(&self, page: &WatchPage, delivered: &watch::Sender<Position>) -> Result<()> {
+        let mut notices = page.receipts().map(|receipt| self.notice(receipt));
+        loop {
+            let batch = Vec::from_iter(notices.by_ref().take(self.batch));
+            let Some(&Notice { position, .. }) = batch.last() else { return Ok(()) };
+            match &self.webhook {
+                Some(webhook) => self.post(webhook, &batch).await?,
+                None => self.print(&batch)?,
+            }
+            delivered.send_replace(Position { index: position.index + 1, ..position });
+        }
+    }
+
+    async fn post(&self, webhook: &Webhook, payments: &[Notice]) -> Result<()> {
+        let body = serde_json::to_vec(&Message { payments })?;
+        let (id, mut pause) = (Hash::of(&[&body]).to_string(), LEAST_RETRY_PAUSE);
+        while let Err(error) = webhook.post(&id, body.clone().into()).await {
+            self.out
+                .waiting(&format!("Posting position {} again in {pause:?}: {error}", payments[0].position));
+            tokio::time::sleep(pause).await;
+            pause = (2 * pause).min(MOST_RETRY_PAUSE);
+        }
+        Ok(())
+    }
+
+    /// A reader that has gone is an error here, or the cursor would pass payments that nobody has seen.
+    fn print(&self, payments: &[Notice]) -> Result<()> {
+        let mut text = String::new();
+        for it in payments {
+            let Notice { id, position, time, sender, receiver, amount, reference, .. } = it;
+            text += &if self.out.json {
+                output::ascii(&serde_json::to_string(it)?)
+            } else {
+                let doubt = dates::doubt(&it.receipt.block.header.time);
+                format!(
+                    "{position}  {time}  {amount} from {sender} to {receiver}  id {id}  for {reference}{doubt}"
+                )
+            };
+            text.push('\n');
+        }
+        io::stdout().write_all(text.as_bytes()).context("cannot write to standard output")
+    }
+
+    fn notice(&self, receipt: Receipt) -> Notice {
+        let Payment { sender, receiver, amount, reference, .. } = receipt.transfer.payment;
+        Notice {
+            id: receipt.transfer.id(&self.client.chain().id()),
+            position: Position::of(&receipt),
+            time: dates::date(receipt.block.header.time.unix_ms),
+            incoming: self.list.contains(&receiver),
+            outgoing: self.list.contains(&sender),
+            sender,
+            receiver,
+            amount: amount.to_string(),
+            reference: reference_text(&reference),
+            receipt,
+        }
+    }
+}
+
+fn has_no_follower(error: &Error) -> bool {
+    matches!(error, Error::Unanswered(faults) if faults.iter().all(|(_, fault)| *fault == Fault::NoWatchlists))
+}

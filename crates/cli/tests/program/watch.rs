@@ -1,0 +1,93 @@
+//! The back office: being told of payments, and finding one.
+
+use std::future::IntoFuture;
+use std::sync::Arc;
+
+use axum::body::Bytes;
+use axum::http::{HeaderMap, StatusCode};
+use parking_lot::Mutex;
+use serde_json::Value;
+use tidewater_client::WebhookSecret;
+
+use crate::common::{Folder, eventually, free_ports};
+
+const SECRET: &str = "whsec_AAECAwQFBgcICQoLDA0ODxAREhMUFRYX";
+const PAYMENTS: usize = 40;
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_webhook_gets_every_payment_in_order_across_kills_and_a_statement_finds_each() {
+    let (folder, port) = (Folder::new(), free_ports(5));
+    let (_devnet, _) = folder.devnet(4, port);
+    let (validator, follower) = (format!("--api 127.0.0.1:{port}"), format!("--api 127.0.0.1:{}", port + 4));
+    folder.ok("keygen account shop.key");
+    let shop = folder.ok("address shop.key");
+    folder.write("shops.csv", format!("Name;Address\r\nBo;{shop}\r\n"));
+    folder.write("secret", SECRET);
+    folder.write(
+        "lines.csv",
+        String::from_iter((0..PAYMENTS).map(|n| format!("{shop},{},=INV{n}\n", 1000 + n))),
+    );
+
+    // It refuses every fourth message, and keeps the payments of the others.
+    let (taken, secret) =
+        (Arc::new(Mutex::new((0, Vec::<Value>::new()))), SECRET.parse::<WebhookSecret>().unwrap());
+    let ours = taken.clone();
+    let hook = async move |headers: HeaderMap, body: Bytes| {
+        let [id, time, signature] =
+            ["id", "timestamp", "signature"].map(|it| headers[format!("webhook-{it}")].to_str().unwrap());
+        assert_eq!(signature, secret.sign(id, time.parse().unwrap(), &body));
+        let (messages, payments) = &mut *ours.lock();
+        *messages += 1;
+        if *messages % 4 == 0 {
+            return StatusCode::BAD_GATEWAY;
+        }
+        payments
+            .extend(serde_json::from_slice::<Value>(&body).unwrap()["payments"].as_array().unwrap().clone());
+        StatusCode::NO_CONTENT
+    };
+    let listener = tokio::net::TcpListener::bind("127.0.0.1:0").await.unwrap();
+    let url = format!("http://{}/paid/?key=1", listener.local_addr().unwrap());
+    tokio::spawn(
+        axum::serve(listener, axum::Router::new().route("/paid/", axum::routing::post(hook))).into_future(),
+    );
+    let command =
+        format!("watch shops.csv {follower} --cursor cursor --webhook {url} --secret secret --batch 2");
+    let distinct = || {
+        let mut ids = Vec::new();
+        for payment in &taken.lock().1 {
+            let id = payment["id"].as_str().unwrap().to_owned();
+            ids.extend((!ids.contains(&id)).then_some(id));
+        }
+        ids
+    };
+
+    let first = folder.spawn(&command, "watch.log");
+    eventually("it has a cursor", || folder.path("cursor").exists());
+    folder.fails(&command, &["another `tidewater watch`"]);
+    drop(first);
+    folder.ok(&format!("pay lines.csv --key alice.key --journal journal {validator}"));
+    for count in [7, 15, 28, PAYMENTS] {
+        let _killed = folder.spawn(&command, "watch.log");
+        eventually("more arrive", || distinct().len() >= count);
+    }
+    folder.fails(&format!("watch shops.csv {validator}"), &["Name a follower"]);
+
+    let statement = |options: &str| {
+        let csv = folder.ok(&format!("statement {shop} {follower} --csv {options}"));
+        Vec::from_iter(csv.lines().skip(1).map(|row| Vec::from_iter(row.split(',').map(str::to_owned))))
+    };
+    let all = statement("");
+    assert_eq!(Vec::from_iter(all.iter().map(|row| row[3].clone())), distinct());
+    all.iter().fold(0, |before, row| {
+        let balance = before + row[5].parse::<u64>().unwrap();
+        assert_eq!(row[6], balance.to_string());
+        balance
+    });
+    assert!(statement("--newest").iter().eq(all.iter().rev()));
+    assert!(statement("--newest 3").iter().eq(all.iter().rev().take(3)));
+    assert!(statement("--reference =INV7").iter().eq([all.iter().find(|row| row[7] == "'=INV7").unwrap()]));
+    let last = &all[PAYMENTS - 1][2];
+    let (before, since) = (statement(&format!("--until {last}")), statement(&format!("--since {last}")));
+    assert!(!since.is_empty() && [before, since].concat() == all);
+    assert!(statement("--since 9999-01-01").is_empty());
+}
