@@ -31,6 +31,7 @@ The options that we did not choose were reasoned through, and not built.
 - The first 30 seeds failed 25 times for one cause. Newcomers attest to snapshots before they are members, and the tally blamed them, and at times itself, for forgery.
 - One seed in 400 found that the boundary block still counted as final in one place. With a long stretch that only a suffix block had settled, every leader took itself for lagging, and voted to skip its own windows. The chain skipped 2,900 slots in 17 s.
 - A chain that waited at a boundary for its newcomers, and restarted, had lost the one snapshot that they could join from (seed 3,000,580). A validator that starts on a boundary block now takes that snapshot again.
+- Validators whose logs were unconfirmed passed a fence just beyond the boundary block. That replaced their logs' fence, so no operator could confirm them for the next epoch, and it never began (seeds 3,000,588 and 3,000,599). One that has a log now leaves such a fence alone. Only those seeds test this.
 - The oracle took a boundary block's own certificate for granted. It may have none, if a suffix block in its window was notarized in its place.
 - Found by reading: the signing state has one `led` for all epochs. A new leader that wrote back the value from its start could, after a kill, have led an old window twice.
 - Found by reading: liars could be the first to offer a proof, and then send it slowly. They now choose one source of three at most.
@@ -40,10 +41,10 @@ The options that we did not choose were reasoned through, and not built.
 - **The schedules** are tests in `attacks/boundary.rs`: a committee that shares nobody, late newcomers, an end by a suffix block with a restart of all, an activation delay with nothing final, a power cut of all at
   five moments, a lost disk, and a sleeper. Which fences cover the next epoch is in `votor/tests/model/boundary.rs`, with one window of skipping ahead.
 - **A calm boundary,** simulated among five validators up to 100 ms apart, with a transfer every 50 ms: in four seeds the slowest took 527 to 759 ms until some validator had it final. The boundary ended its window in all four.
-- **Seeds.** Of 3,000,000 to 3,000,400, 63 drew a block limit whose reports the oracle cannot compare, and which is no longer drawn. The first 300 then passed but one. A run of the next 600 was stopped unfinished, with the one failure above.
+- **Seeds.** Of 3,000,000 to 3,000,400, 63 drew a block limit whose reports the oracle cannot compare, and which is no longer drawn. The first 300 then passed but one. A run from 3,000,400 was stopped at about 3,000,600, with the three failures above, which now pass.
   **Seed 3,000,254 still fails:** needed newcomers lack blocks that only retired founders hold, and a restart of all has lost every snapshot. Only the archive can give those blocks. That is hundreds of seeds, where 50,000 are wanted.
 - **Planted bugs.** Six weaker rules in the validator were each switched on in one build, and each failed a test. Those in `chain` and `snapshot` have not been run.
-- Seeds 0 to 200, which have no change, pass. Their digests were not compared with those from before, and no cost was measured.
+- Seeds 0 to 200, which have no change, pass. Their digests were not compared with those from before, and no cost was measured. That comparison is owed: `committing_a_long_stretch_costs_no_honest_leader_its_window` failed in one seed just after the boundary landed, passed in a build of about the commit before, and passes with the new congestion control. We found no cause.
 
 The older model in `fence.rs` seems never to let a validator pass its fence, for it works the fence out anew in each state. The first draft of ours copied that, and so found nothing wrong with the weaker rule.
 
