@@ -43,7 +43,7 @@ The options that we did not choose were reasoned through, and not built.
 - **A calm boundary,** simulated among five validators up to 100 ms apart, with a transfer every 50 ms: in four seeds the slowest took 527 to 759 ms until some validator had it final. The boundary ended its window in all four.
 - **Seeds.** Of 3,000,000 to 3,000,400, 63 drew a block limit whose reports the oracle cannot compare, and which is no longer drawn. The first 300 then passed but one. A run from 3,000,400 was stopped at about 3,000,600, with the three failures above, which now pass.
   **Seed 3,000,254 still fails:** needed newcomers lack blocks that only retired founders hold, and a restart of all has lost every snapshot. Only the archive can give those blocks. That is hundreds of seeds, where 50,000 are wanted.
-- **Planted bugs.** Six weaker rules in the validator were each switched on in one build, and each failed a test. Those in `chain` and `snapshot` have not been run.
+- **Planted bugs.** Six weaker rules in the validator were each switched on in one build, and each failed a test. The three in `chain` and `snapshot` were applied together, and the test meant for each failed. None has been through `tools/planted/run`.
 - Seeds 0 to 200, which have no change, pass. Their digests were not compared with those from before, and no cost was measured. That comparison is owed: `committing_a_long_stretch_costs_no_honest_leader_its_window` failed in one seed just after the boundary landed, passed in a build of about the commit before, and passes with the new congestion control. We found no cause.
 
 The older model in `fence.rs` seems never to let a validator pass its fence, for it works the fence out anew in each state. The first draft of ours copied that, and so found nothing wrong with the weaker rule.
