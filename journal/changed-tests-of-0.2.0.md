@@ -38,7 +38,7 @@ The halt itself is right, for no running node has the latest blocks, and to go o
 The new rules have three gaps. D55 and D56 judge only the calls that succeed, so a client that nearly always failed would keep them. D57 is tried only after pauses of over 11 s, where it says 10.
 And D60's "before it votes" is seen only if the copy's vote conflicts with the first's.
 
-The whole check, on `858dda93`, showed a fourth, which reading had missed. D58 takes a node for healthy unless a status says otherwise. In `hung-disks` the follower's status was `busy` and its `/health` 503, and the judge called that a break. The rule is left as it is.
+The whole check, on `858dda93`, showed a fourth, which reading had missed. D58 takes a node for healthy unless a status says otherwise. In `hung-disks` the follower's status was `busy` and its `/health` 503, and the judge called that a break. [The rule has since been replaced](#the-checks-own-changes-not-yet-reviewed).
 
 ## The anchor's tests, changed in `8e0cc06a`
 
@@ -58,9 +58,9 @@ The whole check, on `858dda93`, showed a fourth, which reading had missed. D58 t
 | In `a_banned_validator_sends_its_clients_elsewhere`, the faulty validator's whole blocks are lost too | As strict: no assertion has changed, and the fake only closes one more way for the transfer to leave. That this caused the one failure is likely, and not shown |
 | The made-up descendants in two TypeScript tests of long proofs have later slots and heights | **The old fixtures became wrong,** for such a proof is now refused before it is hashed. The lengths, limits and assertions are the same |
 
-## What the documents promise, and the list lacks
+## What the documents promise, and the list lacked
 
-These are not decided from outside.
+These are now D75 to D90 in [the list](../promises/PROMISES.md), and D85 to D90 are still not tried.
 
 | promise | source |
 |---|---|
@@ -77,8 +77,6 @@ These are not decided from outside.
 | A validator can go back to 0.1.0, and a 0.2.0 client pays through a 0.1.0 node. `upgrade` tries the second, though D65 does not say it | CHANGELOG.md |
 | SIGHUP ends no node; a killed `keygen` leaves no file; the status says when blocks are lost | CHANGELOG.md |
 
-The list has nothing on epochs, payouts, watching or fees, and the changelog promises none of them.
-
 ## A control for the unanswered transfers
 
 The check left 56,820 transfers of `cut-off` unanswered, and 7,564 of `liars`. To tell a slower release from a starved machine, the lab ran both scenarios on both releases at once, with the same leaders, three cores each, and no side client. It was one run each, beside a build, and the host took 35% of the processor.
@@ -91,22 +89,70 @@ The check left 56,820 transfers of `cut-off` unanswered, and 7,564 of `liars`. T
 Nothing went unanswered, and all four runs' times are void. So 0.1.0 falls as far behind on starved cores, and nothing points to slower receipts. This does not replace the check's verdict.
 It also leaves out the side client, whose new barriers and TypeScript reads share those three cores. `hundred`, `pester` and the tills had no control.
 
-## Changed with the block limit, not yet reviewed
+## The second review
+
+Another model, which wrote none of the product, read the changes in the sections that follow against `03a72917`. Every verdict is model-reviewed, and is from reading unless it gives a figure.
+It also listed every test function that is gone, and every assertion and `#[ignore]` that has changed. No scenario's faults, times, rates or expectations had changed.
+
+| change | verdict |
+|---|---|
+| The lock in `sockets.rs` | As strict. No assertion or wait has changed, and both tests that start a child take it. A port that the product failed to free would still fail the bind. Another program can still take the port in between |
+| Block limit: `SlowStart`, `Report::WELL`, the config's range | As strict. The lab's checker takes the limit from the genesis, and a new test refuses a block of one transfer more |
+| Block limit: the field proof lets a sum wrap | **It asks less, rightly.** It lets a constant be lost, in a left shift and a multiplier's input too, which the row does not say. The model still drops those bits, so the theorems on values would show a harmful loss |
+| Downloads: `catch_up_share` | The tests went with their mechanism. **No unit test now has those who catch up yield before blocks shrink;** the new one covers only the budget |
+| Downloads: the hellos among 1,200 | **The old test became wrong,** by a choice that costs time: a lost hello is made good within 2 s, and no longer at once. The new one also bounds them from above |
+| Restarts: `lifecycle`, the forfeited windows, `late_votes` | As strict for the new rule, which they require at once. A new test has both sides of its threshold. Three call `take` and then wait 600 ms, so they no longer say when it resumes |
+| Restarts: the pre-vote's tests | As strict, with forged and doubled pre-votes besides |
+| Restarts: nine expected failures pass | Stricter, with the same seeds and limits |
+| Restarts: known issue 107 | **Less strict in effect: an open bug has no failing test.** The seeds pass by chance. The row says so, and the known issue stays listed |
+| Restarts: a leader that is back from a pause | Stricter than an expected failure. But nothing runs `--ignored`, so 22 of its 24 seeds are played only by hand |
+| Restarts: `second_word`; the oracle's excuse | Stricter. The oracle takes the window from the validator's own record, so a record that claimed too much would excuse itself, as far as the old excuse did or further |
+| Restarts: liars withhold pre-votes; twins | As strict. The scripted attacks' `withhold` drops sums of pre-votes as it drops certificates. The twins' change is in the validator, behind `share_key`, which only the tests' liars call |
+| Lanes: the floor's order, and `Rest` | The tests went with their mechanism, and the two on closing have the same cases. **No unit test replaces `endless_newcomers_starve_nobody`,** or the bound on what doubtful checks may cost. `crowd` and `floods` try those from outside |
+| Lanes: bugs 140 and 142; the merchant's one batch; the ban's pong | Stricter: at most 1,000 of 8,000 may overtake, on real threads; one batch for twelve; one more assertion |
+| Clients: the TypeScript liar | As strict: its answer is still just over the client's limit |
+| Intake: a repeat is taken twice | **It asks less, by design.** A repeat now costs the leader a place in its queue and a trial, and no test bounds that cost |
+| Epochs: the two tests of a later epoch | As strict, and closer to a real start |
+| Epochs: a boundary block counts as certified | As strict without a change of committee. The rule compares slots only, so it would pass a rival block in the boundary's slot as a parent |
+| Congestion: the unit tests of `flow` | 17 stand where there were 36. The thresholds of a fifth and a quarter, feigned loss and stalls are covered again. Nothing at that level replaces those on short cuts or on a relapse, which the forecasts keep |
+| Congestion: three expected failures pass, two on 4 seeds of 24 | As strict in their limits, and fewer seeds hide nothing: **all 24 of both pass** on `bdeef6a8`. At most one leader in a row was skipped, where two fail, and at most 6.9% of the slots, where over 8% fails |
+| Congestion: machines of 2,000 datagrams a second | The workload changed after a failure, but the test is of the forecast's own queue, and still has both outcomes. As strict for that |
+| Congestion: `assert_nothing_expires`; the liar's blindness; remaking | As strict: the same six seeds; a stronger liar; a message that is gone |
+
+These changes had no row.
+
+| change | verdict |
+|---|---|
+| With a change of committee, the simulator runs no archive, owes none, and sets no floor on a restarted validator's height. It times slots only in the last epoch | No older seed is affected. **But the seeds from 3,000,000 check less than the others:** neither old blocks, nor that a returning validator has caught up by its peers' answers |
+| The forecast's cost of AVX2 signatures is a quarter more than is now measured | Harsher, and kept so that the tests of slow machines stay as they were |
+| A test of repair no longer asserts the demand, and two set the price of bulk by hand | The demand is gone. What is served is asserted as before |
+
+## The check's own changes, not yet reviewed
+
+The second reviewer wrote these, so they need a third.
+
+| change | reason |
+|---|---|
+| D58 also takes a node for unhealthy when its `/health` is 503, unless a status within a second of that says healthy | The rule was wrong in `hung-disks`, where no status came. A node that says healthy, or says nothing, is judged as before |
+| B11's excuse ends when the latest disks are put back, and is void if they never are. The list now says that the halt breaks B11's words | The halt is right, for no running node has the latest blocks. But the old sentence read as if B11 held, and an excuse without an end could hide a chain that never resumes |
+| D66 to D84, with seven scenarios and thirteen doctored records. `burst`, `burst-shared`, `slow-workers` and `upgrade` gain a `means` line | New promises. No older scenario has another fault or request |
+
+## Changed with the block limit
 
 | change | reason |
 |---|---|
 | Two tests of `SlowStart` expect 100,000 where no stall limits it, not 24,000. `Report::WELL` is 100,000, so tests name 24,000 in its place | The chain's limit is now applied after both. The pinned bytes are the same |
 | A config's `block_transfers` is refused above 100,000, not 24,000 | That is the highest limit of a chain |
-| The field proof's check that no bit is lost lets a sum wrap, if what is lost is the same for every input. Not yet reviewed | [Floats' bits are summed as integers](signatures-in-floats.md), and their exponents wrap. The theorems on values and bounds, and the four that must fail, are unchanged |
+| The field proof's check that no bit is lost lets a sum wrap, if what is lost is the same for every input | [Floats' bits are summed as integers](signatures-in-floats.md), and their exponents wrap. The theorems on values and bounds, and the four that must fail, are unchanged |
 
-## Changed with the pacing of downloads, not yet reviewed
+## Changed with the pacing of downloads
 
 | change | reason |
 |---|---|
 | Three tests of `Flow::catch_up_share` are gone, and `the_budget_for_old_blocks_shrinks_as_live_blocks_fill_their_room` is new | The share is no longer guessed from pings and demand |
 | `one_of_twelve_hundred_who_has_messages_for_all_…` expects one hello for each peer in the first second, and two within two seconds. It asked for at least three in the first | Those repeats came before any answer could, and were much of the storm |
 
-## Changed with the signing state and the pre-vote, not yet reviewed
+## Changed with the signing state and the pre-vote
 
 | change | reason |
 |---|---|
@@ -120,7 +166,7 @@ It also leaves out the side client, whose new barriers and TypeScript reads shar
 | Liars who withhold votes to skip also withhold pre-votes and their sums. A twin is no longer revoked at its start by its other self's votes | Both keep the liars as strong as they were |
 | The oracle excuses a restarted leader only for the window that it had begun, unless it has rebooted | Stricter: it was every window claimed |
 
-## Changed with the API's lanes, not yet reviewed
+## Changed with the API's lanes
 
 | change | reason |
 |---|---|
@@ -129,27 +175,27 @@ It also leaves out the side client, whose new barriers and TypeScript reads shar
 | `a_newcomer_waits_one_round_and_a_merchant_not_even_that` expects the merchant's transfers in one batch, not twelve | Merchants have a queue of their own |
 | `a_banned_peer_is_asked_for_no_block` first takes the pong that a ban now sends | Its assertion is the same |
 
-## Changed with the clients' streams of transfers, not yet reviewed
+## Changed with the clients' streams of transfers
 
 | change | reason |
 |---|---|
 | The TypeScript liar's endless answer has 49 million characters, not 17 million | The client's limit rose to 48 million with the block limit, so the test waited for a timeout and failed |
 | That liar reads the first line of a request, not all of it | A batch has a transfer on each line |
 
-## Changed with the leader's intake, not yet reviewed
+## Changed with the leader's intake
 
 | change | reason |
 |---|---|
 | Two unit tests of the leader now expect a transfer that is forwarded twice to be taken twice | The table that spotted repeats is gone. The node checks no signature twice anyway, and the copy fails its trial. Both still test that nothing is dropped |
 
-## Epochs (not yet reviewed)
+## Epochs
 
 | change | reason |
 |---|---|
 | The two tests of a later epoch in `machine/tests.rs` start from real epoch changes and a real boundary block, with a replay window of 4 | They put an `Epoch` in place by hand, on a chain that did not know it. Their assertions are the same, with heights counted from the boundary |
 | The simulator's voting rules take an epoch's proven boundary block for certified | It may be final only through a suffix block. No seed without a change is affected |
 
-## Changed with congestion control, not yet reviewed
+## Changed with congestion control
 
 | change | reason |
 |---|---|

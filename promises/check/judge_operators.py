@@ -1,6 +1,8 @@
-"""The judge's rules for what operators.py records, and for a small MTU: D59 to D65."""
+"""The judge's rules for what operators.py records, for a small MTU, and for a chain that needs all who run."""
 
 from typing import TYPE_CHECKING
+
+from record import S
 
 if TYPE_CHECKING:
     from judge import Judge
@@ -23,13 +25,30 @@ def decide(j: "Judge") -> None:
         promises = "D63 B20" if line["remedy"] == "restore" else "D62 B20"
         j.case(promises, line["status"] == 0, f"`restore` gave {line['status']}: {line['text'][-120:]!r}")
         j.case(promises, not line["missing"], f"validator {line['validator']} did not give {len(line['missing'])} blocks, of which a whole copy was left")
+    for line in r.lines["signatures"]:
+        verdicts = line["verdicts"]
+        j.case("D78", verdicts[0] == verdicts[1], f"two kinds of signature code disagree at {r.clock(line['at_us'])}: {verdicts}")
+    needed_restarts(j)
     last = {node: polls[-1]["body"] for node, polls in j.statuses.items() if polls}
     for node, status in last.items():
         if any(order[0] == "mtu" for order in r.orders) and node in r.validators:
             small, too_small = status["links"]["small_mtu"], status["links"]["too_small_mtu"]
             peers = {peer for peer in r.validators if peer != node and r.ran(peer, r.end, r.end)}
             j.case("D64", peers <= set(small) and not too_small, f"validator {node} ends with small_mtu {small}, too_small_mtu {too_small}")
-        if r.lines["install"]:
+        if r.lines["install"] and r.lines["install"][-1].get("is_old"):
+            j.case("D84", status["healthy"] and status["phase"] == "voting", f"validator {node} does not end healthy and voting")
+        elif r.lines["install"]:
             j.case("D65", r.is_upgraded(node, r.end) and status["healthy"], f"node {node} does not end upgraded and healthy")
             passed = any(q["validator"] == node and q["path"] == "/v1/barrier" and q["status"] == 200 for q in j.requests)
             j.case("D65", passed, f"node {node} never passed a barrier, so it may still run the old program")
+
+
+def needed_restarts(j: "Judge") -> None:
+    """With exactly 60% running, a validator that restarts on its own disk must get the chain moving again."""
+    r = j.r
+    for node, at in ((it, at) for it in r.validators for at, disk in r.restarts[it] if disk == "intact"):
+        running = [other for other in r.validators if r.ran(other, at + 1, at + 10 * S)]
+        if node in running and j.g.percent(running) == 60 and not r.liars and not any(a < at + 10 * S and at < b for a, b in r.disturbed):
+            # A block that was nearly final at the kill does not show that the chain moves.
+            took = min(j.final.reaches(j.final.at(at) + 8), r.end) - at
+            j.case("D72", took < 10 * S, f"the chain stood for {took / S:.1f} s after validator {node} restarted at {r.clock(at)}", took / S)

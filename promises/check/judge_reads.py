@@ -1,4 +1,4 @@
-"""The judge's rules for reads that must be up to date: D52 to D58."""
+"""The judge's rules for reads that must be up to date: D52 to D58, and D75 to D77."""
 
 import re
 from itertools import groupby, pairwise
@@ -19,6 +19,7 @@ def decide(j: "Judge") -> None:
     clients(j, known)
     returns(j, known)
     barriers_pass(j)
+    plain_reads(j, known)
     for q in j.requests:
         if "cache" in q and j.r.is_upgraded(q["validator"], q["sent_us"]):
             j.case("D54", q["cache"] == "no-store", f"{q['status']} to {q['path'][:40]} has Cache-Control: {q['cache']}")
@@ -52,6 +53,7 @@ def clients(j: "Judge", known: Rising) -> None:
     for line in j.r.lines["read"]:
         height, floor = line["height"], line.get("proven") or known.at(line["sent_us"])
         promises, text = "D56 B15" if "proven" in line else "D55 B15", f"{line['by']} at {j.r.clock(line['sent_us'])}, through {line['apis']}"
+        promises += " D76" * (line["by"] == "balance --proven")
         j.case(promises, height >= floor, f"{text}: height {height}, after {floor}")
         if "balance" in line and height <= j.tip:
             j.case(promises, int(line["balance"]) == j.balance(key_of(line["address"]), height), f"{text}: a wrong balance")
@@ -83,7 +85,20 @@ def barriers_pass(j: "Judge") -> None:
     asked = [q for q in j.requests if q["path"] == "/v1/barrier" and j.r.is_upgraded(q["validator"], q["sent_us"])]
     for node, polls in j.statuses.items():
         unhealthy = [[q["sent_us"], q["at_us"]] for q in polls if not q["body"]["healthy"]]
+        # Where its status is not to be had, as when its disk hangs, `/health` speaks for it.
+        well = Rising((q["at_us"], q["at_us"]) for q in polls if q["body"]["healthy"])
+        failed = (q for q in j.requests if q["validator"] == node and q["path"] == "/health" and q["status"] == 503)
+        unhealthy += [[q["sent_us"], q["at_us"]] for q in failed if well.at(q["at_us"] + S) < q["sent_us"] - S]
         for passed, group in groupby((q for q in asked if q["validator"] == node), lambda q: q["status"] == 200):
             run = list(group)
             took = 0 if passed else j.r.calm(run[0]["sent_us"], run[-1]["at_us"], node, stalls + unhealthy)
             j.case("D58", took <= 10, f"node {node} was healthy, and passed no barrier for {took:.1f} s from {j.r.clock(run[0]['sent_us'])}", took)
+
+
+def plain_reads(j: "Judge", known: Rising) -> None:
+    for q, height, _ in j.bounds:
+        if re.fullmatch(r"/v1/(accounts|transfers)/\w+", q["path"]) and j.r.is_upgraded(q["validator"], q["sent_us"]):
+            age = max(0, q["sent_us"] - known.reaches(height + 1)) / S
+            j.case("D75", age <= 2.4, f"node {q['validator']} at {j.r.clock(q['at_us'])}: {q['path'][:14]} lacks a block of {age:.1f} s ago", age)
+    for q in (q for q in j.requests if q.get("purpose") == "ahead" and q["status"] not in (0, 429)):
+        j.case("D77", q["status"] == 503 and q["body"]["code"] == "catching_up", f"a statement from far ahead gave {q['status']}")

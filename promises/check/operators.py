@@ -1,17 +1,28 @@
 """What the side client does as an operator, well or by mistake: with anchors, copies of a key, old blocks and upgrades."""
 
+import hashlib
 import json
+import os
+import random
 import re
 import shutil
+import signal
+import struct
+import subprocess
 import time
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
-from side import Side, now
+from cryptography.hazmat.primitives.asymmetric.ed25519 import Ed25519PrivateKey
+
+from formats import SMALL_ORDER, address, to_json
+from side import BROKEN_OFF, DEAD, Side, now
 
 ELSEWHERE = "127.0.0.1:19005"
 COPY_PATIENCE_S = 10
 RECOVERY_PATIENCE_S = 30
+# The order of Ed25519's base point.
+ORDER = 2**252 + 27742317777372353535851937790883648493
 
 
 class Operators(Side):
@@ -93,5 +104,87 @@ class Operators(Side):
     def do_install(self) -> None:
         """Puts today's program in the place of the old one, as a package does. Each node's next start is its upgrade."""
         (self.out / "old-programs/new").symlink_to(self.program)
+        (self.out / "old-programs/old").symlink_to((self.out / "old-programs/tidewater").resolve())
         (self.out / "old-programs/new").replace(self.out / "old-programs/tidewater")
         self.note("install")
+
+    def do_go_back(self) -> None:
+        """Puts the old program back, and deletes the new anchor of the one validator that has been upgraded, and is down."""
+        (anchor,) = (path for path in Path("/run/tidewater").iterdir() if path.is_file() and not path.suffix)
+        anchor.unlink()
+        (self.out / "old-programs/old").replace(self.out / "old-programs/tidewater")
+        self.note("install", is_old=True)
+
+    def start(self, log: Path, *words: object) -> "subprocess.Popen[bytes]":
+        with log.open("w") as file:
+            child = subprocess.Popen([str(word) for word in (self.program, *words)], env=self.env, stdout=file, stderr=file)
+        self.children.append(child)
+        return child
+
+    def hang_up(self, child: "subprocess.Popen[bytes]", command: str) -> None:
+        child.send_signal(signal.SIGHUP)
+        time.sleep(2)
+        self.note("slip", promise="D80", command=f"SIGHUP to {command}", refused=child.poll() is None, text=f"it gave {child.returncode}")
+
+    def do_portable(self, name: str) -> None:
+        """Runs a validator that the lab has killed with the portable signature code, and compares its verdicts with another's."""
+        (node,) = self.group(name)
+        self.note("fault", action="restart", validators=[node], disk="intact")
+        validator = self.start(self.dir / f"{node}.log", "run", "--config", self.config(node), "--portable-signatures")
+        time.sleep(5)
+        assert "portable" in (self.dir / f"{node}.log").read_text(), "it runs the usual code"
+        self.hang_up(validator, "run")
+        self.repeat(2, self.compare_verdicts, node, until_us=self.end_us - 5_000_000)
+
+    def odd_transfer(self) -> bytes:
+        """Its R is of small order, in any spelling. Its s is right, off by one, or not reduced."""
+        secret = self.secret()
+        sender = Ed25519PrivateKey.from_private_bytes(secret).public_key().public_bytes_raw()
+        payment = struct.pack("<32s32sQ16sQ", sender, self.accounts[20], 7, os.urandom(16), self.height + 20)
+        scalar = int.from_bytes(hashlib.sha512(secret).digest()[:32], "little") & (2**254 - 8) | 2**254
+        point: bytes = random.choice(SMALL_ORDER)
+        challenge = int.from_bytes(hashlib.sha512(point + sender + self.genesis.message(b"transfer", payment)).digest(), "little")
+        return payment + point + (challenge * scalar % ORDER + random.choice([0] * 30 + [1, ORDER])).to_bytes(32, "little")
+
+    def compare_verdicts(self, node: int) -> None:
+        transfers = [self.odd_transfer() for _ in range(100)] + [self.sign(life=20) for _ in range(100)]
+        body = "".join(json.dumps(to_json(transfer)) + "\n" for transfer in random.sample(transfers, len(transfers)))
+
+        def forged(at: int) -> list[int] | None:
+            try:
+                response = self.open(at, "/v1/transfers/stream", body)
+                answers = [json.loads(line) for line in response] if response.status == 200 else None
+            except BROKEN_OFF:
+                return None
+            return answers and sorted(answer["line"] for answer in answers if "bad_signature" in str(answer))
+
+        verdicts = list(ThreadPoolExecutor(2).map(forged, [node, random.choice([it for it in self.group("all") if it != node])]))
+        if None not in verdicts:
+            self.note("signatures", verdicts=verdicts)
+
+    def do_passwords(self) -> None:
+        """Gives a follower and a client URLs with a password and a key, of which some are dead, and reads all that they say."""
+        secret, log = os.urandom(8).hex(), self.dir / "passwords.log"
+        urls = [f"http://user:{secret}@{api}" for api in self.apis[:3]] + [f"http://user:{secret}@{api}/{secret}" for api in (DEAD, self.apis[3])]
+        follower = self.start(log, "follow", "--data-dir", self.scratch / "passwords", "--api", ELSEWHERE, "--sources", ",".join(urls))
+        time.sleep(8)
+        self.hang_up(follower, "follow")
+        said = {
+            "the follower's status": self.run(self.program, "--json", "status", "--api", ELSEWHERE)[1],
+            "the follower's log": log.read_text(),
+            "the status of a dead node": self.run(self.program, "status", "--api", urls[3])[1],
+            "a client's error": self.run(self.program, "balance", address(self.accounts[20]), "--api", ",".join(urls[3:]))[1],
+        }
+        follower.kill()
+        for what, text in said.items():
+            assert "127.0.0.1" in text, f"{what} names no node"
+            self.note("slip", promise="D79", command=f"a password in {what}", refused=secret not in text, text="")
+
+    def do_kill_keygen(self) -> None:
+        for attempt in range(100):
+            (folder := self.scratch / f"keygen-{attempt}").mkdir()
+            self.run(self.program, "keygen", "account", folder / "key", kill_after_s=attempt / 10_000)
+            left = [path.name for path in folder.iterdir()]
+            is_clean = not left or left == ["key"] and self.run(self.program, "address", folder / "key")[0] == 0
+            self.note("slip", promise="D81", command="keygen, killed", refused=is_clean, text=f"it left {left}")
+        assert self.run(self.program, "keygen", "account", self.scratch / "whole.key")[0] == 0, "keygen does not work at all"
