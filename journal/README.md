@@ -204,6 +204,7 @@ To read only a few, take [the split vote](bugs/bug-23-split-vote.md), [the stand
 - [Model-checking the real voting code](model-check.md): every interleaving of a few slots
 - [The simulator](simulator.md): seeds, and the bugs that they found
 - [Checks that bite](checks-that-bite.md): false witnesses, slow disks, and judges that had gone soft
+- [What the checks caught](what-the-checks-caught.md): each planted bug by layer, and the real ones
 - [Sieges and slow events](sieges-and-slow-events.md): what the seeds had missed
 - [The checker](checker.md): a judge that shares no code
 - [Checking new promises, and old releases](promises-and-compatibility.md): what `only` may hide, and a fixture in place of an old build

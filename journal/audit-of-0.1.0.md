@@ -356,7 +356,7 @@ These changed after `585631d`. No scenario of the check did, nor its judge.
 
 ## What is kept of the audits up to `3fde481`
 
-The audit of `3fde481`, with its other reviews of changed tests, is in full in this file at `136a673`. It judged by [the lab's checker](../docs/checker.md), which excuses what the documents admit, and found no broken promise.
+The audit of `3fde481`, with its other reviews of changed tests, is in full in this file at `136a673`. It judged by [the lab's checker](../docs/testing.md#the-checker), which excuses what the documents admit, and found no broken promise.
 Figures and verdicts below are of the commits that they name.
 
 ### The witnesses' argument, checked
@@ -423,4 +423,4 @@ These asked less.
 | `77304df` | 22 runs, five forecasts, 150,000 seeds | seed 1025428 stalled for good, and seed 51508 skipped an honest leader |
 | `1cb9262` | 14 runs, 100,000 seeds | seed 31975 and `stake-leaves-and-returns` each skipped an honest leader |
 
-The audit of `520d920` is in full in this file at `3fde481`, that of `65a8387` at `7bc0931`, that of `f74b615` at `65a8387`, that of `781643d` at `a6ef4ae`, and that of `6a09e91` at `b6a1e72`. [checks.md](../docs/checks.md) lists the bugs.
+The audit of `520d920` is in full in this file at `3fde481`, that of `65a8387` at `7bc0931`, that of `f74b615` at `65a8387`, that of `781643d` at `a6ef4ae`, and that of `6a09e91` at `b6a1e72`. [checks.md](../docs/testing.md) lists the bugs.

@@ -205,3 +205,10 @@ The second reviewer wrote these, so they need a third.
 | `assert_nothing_expires` plays seeds 1 to 6 | It played 24, and looked at the first six |
 | A liar's own validator is not told what its links lose | It took the pieces that the liar withheld for congestion, and made the liar's blocks small, which weakened the lie |
 | A test of remaking no longer asserts that the archivist told the validator | Nothing is told any more |
+
+## Changed with the manual, not yet reviewed
+
+| change | reason |
+|---|---|
+| The three tests of `policy/documented.rs` are deleted | They held a table of constants in the protocol's page against the code. The page now leaves those to the code |
+| `check_monitoring.py` and `the_documented_scenario_makes_a_plan` read other pages | Their text has moved, and their assertions are the same |

@@ -3,7 +3,7 @@
 **The problem.** The system's own tests share its code, and so its mistakes. The promises need a judge that does not.
 
 **What was built.** A crate written from the documents alone, with no Tidewater dependency
-([docs/checker.md](../docs/checker.md)). Its reading of [formats.md](../docs/reference/formats.md) passed the vectors of transfers,
+([docs/checker.md](../docs/testing.md#the-checker)). Its reading of [formats.md](../docs/reference/formats.md) passed the vectors of transfers,
 blocks, leaders, certificates, receipts and evidence on its first run. So that document is enough to write a verifier from.
 
 **Choices.** None was measured against another.

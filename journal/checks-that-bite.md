@@ -35,7 +35,7 @@ Syncs of up to 900 ms were first drawn with the oracle unchanged. 11 seeds of 60
 - After three skipped windows the next comes up before its claim is on disk. We tried claiming it earlier. The leader was then on time, but lost the window all the
   same, for the witnesses' logs reach only as far as may be skipped ahead. Reaching further would lengthen the fence for every restart, so we left it.
 
-So where a sync outlasts a slot, [the oracle allows for these](../docs/design/promises.md#what-the-checks-let-pass). Up to 300 ms it allows nothing.
+So where a sync outlasts a slot, [the oracle allows for these](../docs/testing.md#what-the-checks-let-pass). Up to 300 ms it allows nothing.
 Since [a review](audit-of-0.1.0.md#the-changed-checks-reviewed), each seed is first played without the allowance, and printed as a miss if it needs it.
 
 The witnesses' mend is enough for such disks, so no seed needed timeouts to grow. Crawls do.

@@ -26,7 +26,7 @@ With no liar, `ambush`'s p99 is 793 ms, with windows of four. Another seed of `m
 
 ## What transfers wait
 
-Liars can use up each deadline at every turn, or make blocks that are valid and empty. In one [forecast](../docs/lab.md#forecasts) of each scenario on 27c1e2c, with 19% lying:
+Liars can use up each deadline at every turn, or make blocks that are valid and empty. In one [forecast](../docs/reference/lab.md#forecasts) of each scenario on 27c1e2c, with 19% lying:
 
 | scenario | the liars | crashed | transfers a second | slowest certificate | transfers' p99 |
 |---|---|---|---|---|---|

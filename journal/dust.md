@@ -25,7 +25,7 @@ Resident memory says little in so short a run (316 MB before, 207 after): blocks
 | destroy or pass on what is left below the least | a receipt would no longer say exactly what moved |
 | **refuse a transfer that leaves either party between zero and the least** | chosen |
 
-Its price is that others can upset two kinds of pending transfer ([the API](../docs/reference/api.md#the-least-balance)). A genesis
+Its price is that others can upset two kinds of pending transfer ([the API](../docs/guide/paying.md#the-least-balance)). A genesis
 may allow at most 2^31 accounts, so that an account's number always fits 32 bits.
 
 ## Using a number again

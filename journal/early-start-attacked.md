@@ -55,7 +55,7 @@ It takes slow machines. With workers only twice as slow no leader was skipped, b
 
 - **Junk, in part.** On real processes, one run each on a busy machine: `overspender` passed with a p99 of 751 ms. `junk-funded` met its limit for honest validators' clients with 1,553 ms,
   but **missed** the 2,000 for all clients with 2,646, as `junk-funded-long` did before these mends. Whether the early start is the cause was not found out.
-- **The checks bite.** Of 1,000 seeds, 203 fail if a failed transfer is kept in the block, and 20 if the first hint binds. Each mend above is [a planted bug](../docs/checks.md#planted-bugs) too.
+- **The checks bite.** Of 1,000 seeds, 203 fail if a failed transfer is kept in the block, and 20 if the first hint binds. Each mend above is [a planted bug](../docs/testing.md#planted-bugs) too.
 - **By reading only.** An honest leader's numbering is young enough for any parent that it could name. A slot costs at most a block and a slice of signatures, and two executions.
   The order in which slices come can decide whether a *liar's* block is void here or made there, which is no more than withholding it would do.
 

@@ -88,4 +88,4 @@ funds before signatures, for a flooder would then forge transfers of the rich. A
 flood one more core and every batch two more wake-ups.
 
 Not fixed, and not measured: a flooder with funds. One that sends other requests and reads the answers is in [crowds.md](crowds.md).
-[docs/design/node.md](../docs/design/node.md#limits) still advises a proxy.
+[docs/design/node.md](../docs/design/node.md#threads) still advises a proxy.

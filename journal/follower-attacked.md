@@ -52,7 +52,7 @@ the flood was not run again. Liars who vote and then stop could still catch one 
 
 ## Left as limits
 
-These came of reading, and were not run. [The follower's limits](../docs/guide/follower.md#limits) and [the API](../docs/reference/api.md#a-balance-with-its-proof) state them.
+These came of reading, and were not run. [The follower's limits](../docs/guide/follower.md) and [the API](../docs/reference/api.md#a-balance-with-its-proof) state them.
 
 - A client that hears only a liar takes a balance proof of any age.
 - Honest sources that are themselves behind can let an empty disk serve too early.

@@ -52,7 +52,7 @@ After both, all of 2,000 mended. Nine in ten took under 4.2 s, and the slowest 2
 
 ### A log that was cut back could spoil a share
 
-The coder took up the open volume even if it had that share already. If the share was then [written again](../docs/design/archive.md#a-volumes-life) with a better certificate, both wrote into one draft.
+The coder took up the open volume even if it had that share already. If the share was then [written again](../docs/design/archive.md#when-blocks-are-dropped) with a better certificate, both wrote into one draft.
 The validator said that it held a share which was rubbish, until the scrub found it: for 8 s in the test, and for up to a round of the scrub on a real disk. The coder now leaves such a volume alone.
 
 ### One sender's pile held up a forwarder's other clients
@@ -79,9 +79,9 @@ These were only read.
 
 ## What is left
 
-- **Promise 4 still breaks after a fault that spares pings,** [as the promises say](../docs/design/promises.md#where-it-falls-short). Seed 77200648 fails so, with and without these mends: a liar's slot has no certificate after 2,096 ms. It was one of 6,150 fresh seeds.
+- **Promise 4 still breaks after a fault that spares pings,** [as the promises say](../docs/known-issues.md). Seed 77200648 fails so, with and without these mends: a liar's slot has no certificate after 2,096 ms. It was one of 6,150 fresh seeds.
 - **The slow start goes by the last twelve blocks that paid anything,** and a liar's block can pay one transfer. Three lying windows and then a stall set it to 250, from which it needs twenty blocks. By arithmetic that takes five lying leaders in a row, or once in two hours at 19%. It was not run.
 - **A pile that is spread over many senders** still stands in one queue with everyone else. A client that has waited 1.5 s turns to another validator.
 - **The kernel's table of neighbours** holds 1,024 by default, and on a network of IPv6 liars can name more. That was not run. Nor is a network seen as our own if only a route, and no address, says so.
 - **A forged source on our own network,** if the router lets it in, makes that address seem alive to a liar's link.
-- **A second copy of a validator** takes over the links of one that is cut off for a second, and then both may vote. [The guide](../docs/guide/operating.md#moving-nat-and-ipv6) says so.
+- **A second copy of a validator** takes over the links of one that is cut off for a second, and then both may vote. [The guide](../docs/guide/moving.md) says so.

@@ -5,7 +5,7 @@ A forecast has the real state machine, but no threads, sockets or signatures. Te
 
 ## The tool
 
-[`tidewater-lab solo`](../docs/lab.md#one-validator-among-many) runs the shipped program as one of 1,200, and plays the others from a script. We first thought of recording a forecast and playing it back, but every signature would have had to be made again.
+[`tidewater-lab solo`](../docs/reference/lab.md#one-validator-among-many) runs the shipped program as one of 1,200, and plays the others from a script. We first thought of recording a forecast and playing it back, but every signature would have had to be made again.
 The script's count of each message follows a forecast's table. Its first run gave 0.116 cores at 1,000/s, beside the real 0.14, and the threads at 48,000/s came in the same order of size.
 
 It leaves out clients, leading, loss and snapshots, and the validator is no collector. Loopback charges a sender for the receiver's half of the kernel's work.

@@ -1,7 +1,7 @@
 # 1,200 validators, simulated
 
 Every figure here is **simulated**, by `tidewater-lab forecast`: the real validator and the real send queue, on the
-five-continent profile, with the costs measured in the other pages charged to each thread. [docs/lab.md](../docs/lab.md#forecasts)
+five-continent profile, with the costs measured in the other pages charged to each thread. [docs/lab.md](../docs/reference/lab.md#forecasts)
 lists what it leaves out. Above all, nothing drops a burst, and each thread has a core to itself. Real machines do worse.
 
 Each case is one run of one seed, and short: a window or two at each heavy load. The leader's region moves a p50 by

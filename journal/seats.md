@@ -15,7 +15,7 @@ told `busy`. Three kinds of client took them all, while `/health` said 200.
 | a connection may hold as many as are left free | Each hoarder halves what is left, and gives none back. Eighteen leave nothing. |
 | when all are taken, close whoever holds most | Among 8,000 small hoarders, that is the merchant. |
 | keep the upper half for those in good standing, as before | One good transfer buys the standing, and 512 lines of junk come in before it is lost. |
-| **own seats, seats that must be earned, and closing those who do not read** | [Chosen](../docs/design/server.md#seats). Nobody is refused, and the seats that matter cost one good transfer for every two. |
+| **own seats, seats that must be earned, and closing those who do not read** | [Chosen](../docs/design/server.md#fair-shares). Nobody is refused, and the seats that matter cost one good transfer for every two. |
 
 Since nobody is refused, a line without a seat no longer exists, nor does the second limit that bounded those.
 An answer now keeps its seat until the socket has taken it. A connection's buffers went from 64 to 8 KiB, and the kernel is told to take no more than

@@ -1,6 +1,6 @@
 # The simulator
 
-[docs/simulator.md](../docs/simulator.md) says what it does. All figures are from a shared, busy 32-core Xeon, under `nice`.
+[docs/simulator.md](../docs/testing.md#the-simulator) says what it does. All figures are from a shared, busy 32-core Xeon, under `nice`.
 
 ## Making it cheap
 

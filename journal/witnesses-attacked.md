@@ -36,7 +36,7 @@ slice's on the final chain alone. Two validators can rebuild one slice different
 
 ## The splitter
 
-[`example-44`](../docs/simulator.md#the-liars) always halves the honest stake, for a side of 40% would end the stall. Its accomplices get their sides
+[`example-44`](../docs/testing.md#the-simulator) always halves the honest stake, for a side of 40% would end the stall. Its accomplices get their sides
 as orders, since they cannot know what the leader has measured. It causes no loss or restarts: drawn seeds bring those.
 
 Five continents, 40 validators, 2,000 transfers a second for 60 s, with the crash at 20 s and windows of four slots. The longest wait for a certificate:
@@ -52,7 +52,7 @@ of 3% no liar led then. With 400 validators, 19% and 20%, two forecasts at 500 a
 With windows of two slots, two forecasts of each row gave 1,094 ms at most, and a real run of the first 1,039 ms.
 
 The liar also beats each half-measure, in the simulator: no wait for a credible block, a second seal ignored, and following a twentieth of the stake
-([the planted bugs](../docs/checks.md)). Against the whole rule, 6,000 drawn seeds had no split after the healing, and three had one before it.
+([the planted bugs](../docs/testing.md)). Against the whole rule, 6,000 drawn seeds had no split after the healing, and three had one before it.
 
 ## A second attack
 

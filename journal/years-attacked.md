@@ -62,4 +62,4 @@ These were looked for **by reading only**, beside the tests that were there.
 | a flood of forged high certificates, to keep a joiner from a true one | each check bans one liar |
 | a time in the future, or one that goes back | nothing beyond what [time.md](../docs/design/time.md) admits |
 
-Nothing here was run with real processes at load. The limits that are left are in [archive.md](../docs/design/archive.md#what-it-does-not-do).
+Nothing here was run with real processes at load. The limits that are left are in [archive.md](../docs/design/archive.md).

@@ -14,7 +14,7 @@ from scratch_devnet import PROJECT, devnet, eventually, free_ports, get, running
 
 DASHBOARD = json.loads((PROJECT / "ops/grafana.json").read_text())
 ALERTS = PROJECT / "ops/alerts.yml"
-GUIDE = (PROJECT / "docs/guide/operating.md").read_text()
+GUIDE = (PROJECT / "docs/guide/monitoring.md").read_text()
 SELECTOR = re.compile(r"\btidewater_\w+(?:\{[^}]*\})?")
 # A kind of answer has a series only once it has been given, and a devnet is never busy.
 STAND_INS = {'tidewater_submit_answers_total{answer="busy"}': 'tidewater_submit_answers_total{answer="final"}'}

@@ -19,7 +19,7 @@ from pathlib import Path
 
 from scratch_devnet import PROGRAM, PROJECT, devnet, eventually, free_ports, get, running, wait_until_healthy
 
-# As docs/guide/operating.md gives them. The rates are for ten seconds.
+# As docs/guide/proxy.md gives them. The rates are for ten seconds.
 CONNECTIONS, NEW_CONNECTIONS, REQUESTS, BLOCK_READERS, EXCERPT_READERS = 128, 500, 2000, 16, 8
 ADDRESSES = (f"127.0.1.{host}" for host in range(1, 255))
 # The proxy's own address, by which its connections to the validator are told from the devnet's.

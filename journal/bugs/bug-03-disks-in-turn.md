@@ -12,8 +12,8 @@
 - [The mender](../../crates/archive/src/mender.rs) takes what the line can spare, from 4 to 20 MB/s, and sends for stripes ahead. It halves at the first queue that pings show, so an idle chain is now sounded while shares are remade.
 - Each validator goes round the volumes [from a place of its own](../../crates/archive/src/route.rs). Making the weakest volume first, by peers' words, lost: in a model of 1,200, liars brought the stake that
   can be emptied within one remaking down to 42%, against 71%. A plain round lost too: all who began in a quiet stretch went through the next busy one together, and the weakest volume had 1 holder of 15.
-- A validator that lacks shares is ["voting, but not whole"](../../docs/design/archive.md#voting-but-not-whole) in `tidewater status`, the API, the dashboard and an alert. `/health` does not wait for it.
-- No document or message says to throw `shares/` away, and [the guide](../../docs/guide/operating.md#replacing-disks) has it copied.
+- A validator that lacks shares is ["voting, but not whole"](../../docs/design/archive.md#scrubbing-and-remaking) in `tidewater status`, the API, the dashboard and an alert. `/health` does not wait for it.
+- No document or message says to throw `shares/` away, and [the guide](../../docs/guide/recovering.md#replacing-disks) has it copied.
 
 **Tests.** The archive's tests `remaking`, above all `four_disks_of_five_are_replaced_in_turn_and_no_block_is_lost`, and the node's `one_who_lacks_shares_is_healthy_but_not_whole_until_it_has_remade_them`.
 The planted bugs `remade-slowly` and `remade-in-one-order` undo the fix.
@@ -77,7 +77,7 @@ That mend then held in 60 simulated runs of a disk that came and went at random 
 
 ## Peers share the remaking
 
-One empty disk fetched the whole history, which after a year at full load is 303 TB. Now [donors rebuild volumes for it](../../docs/design/archive.md#peers-share-the-remaking), and it fetches only its shares of those.
+One empty disk fetched the whole history, which after a year at full load is 303 TB. Now [donors rebuild volumes for it](../../docs/design/archive.md#scrubbing-and-remaking), and it fetches only its shares of those.
 Its own round goes on beside that, so the worst that donors can do is not to help.
 
 Each row is one run in simulated time, with equal stakes, volumes of 1 MB, and 100 ms each way. *Alone* is the same code with its appeals dropped. *Queues* hold the remaker to its least pace.

@@ -11,7 +11,7 @@ A follower that had once served did so for good. And after a pause, the messages
 
 **The fix.**
 
-- [One judgement](../../docs/design/node.md#health) serves `/health`, the status, the dashboard and the alerts. A vote that has waited 10 s for its sync is a hung disk, and the validator then stops saying that it votes.
+- [One judgement](../../docs/reference/metrics.md#health) serves `/health`, the status, the dashboard and the alerts. A vote that has waited 10 s for its sync is a hung disk, and the validator then stops saying that it votes.
 - Only a certificate above the highest final slot is progress, for health and for the timers of the standstill, the blocks' size and the timeouts.
 - A node that proofs show to be far behind [says `catching_up`](../../docs/reference/api.md#a-node-that-is-behind) in place of what may be out of date, and so does any node for 2.5 s after a long pause.
   It goes on giving its final blocks, receipts and slots, which a validator used to refuse. It gives them after a restart too, unless it knows that its disk was old or empty. That is [bug 34](bug-34-refused-blocks.md).

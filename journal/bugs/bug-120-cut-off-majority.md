@@ -18,7 +18,7 @@ If none is healthy, the client waits for all the others, or at a till for six sl
 
 ## What stays open
 
-**Some cut-off majorities still win.** The rule is only as prompt as [`healthy`](../../docs/design/node.md#health). Among over 96 validators, one that is cut off is healthy for 2.2 s after its last block, also if that was an old one from another that is cut off.
+**Some cut-off majorities still win.** The rule is only as prompt as [`healthy`](../../docs/reference/metrics.md#health). Among over 96 validators, one that is cut off is healthy for 2.2 s after its last block, also if that was an old one from another that is cut off.
 Its status is then like that of one at the tip, so only to wait for every listed node would help, and any silent one would slow each payment. And a till gives a healthy node only six slots, as it does against a liar.
 Either way the transfer may end in a true `expired`. `a_majority_that_is_cut_off_loses_though_…` and `or_though_the_healthy_one_is_slower_…` are expected to fail.
 

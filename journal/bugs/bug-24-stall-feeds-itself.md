@@ -25,7 +25,7 @@ And answers and pongs [have an eighth of the pace each](bug-22-pestered.md). Tha
 Its machines still drop datagrams, and 39% is down, which is more than the two seconds are promised for. So outcomes take up to 6.1 s, and seeds 101 and 103 end with status 1, for a slot that was certified after 2.5 and 2.4 s; 101 also skips two leaders in a row.
 In `forecast-crowded-stall`, where nobody is down, the slowest outcome takes 966 ms, where it took 4,422. With this fix alone, 1,200 idle validators, five to a machine and a fifth dead, were split for 5 s and healed: 595 ms.
 
-**Real processes,** 132 on six cores. [The lab's page](../../docs/lab.md#stalls-and-the-fleets-faults-on-one-machine) has the commands. One run each.
+**Real processes,** 132 on six cores. [The lab's page](../../docs/reference/lab.md) has the commands. One run each.
 
 | | before | this fix | with that for bug 23 |
 |---|---|---|---|

@@ -27,7 +27,7 @@ Four is what one follower asks for at once. `one_who_reads_blocks_leaves_a_snaps
 
 **Cause.** Each of those went to whoever came first, and so to whoever asked most. And the transfers of many clients are settled in one batch, in which one `busy` was passed on to all.
 
-**The fix.** Seats, reads, room and the line each have [a gate](../../docs/design/server.md#gates), which uses the validators' [`Turns`](../../crates/chain/src/turns.rs) twice: among addresses, and among the connections of one.
+**The fix.** Seats, reads, room and the line each have [a gate](../../docs/design/server.md#fair-shares), which uses the validators' [`Turns`](../../crates/chain/src/turns.rs) twice: among addresses, and among the connections of one.
 Turns alone would not do, for a client that reads nothing gives nothing back. So an address also gets no more while it holds more than is left. Old transfers are settled for each connection by itself.
 An old block now takes its seat before its room, or those who wait for seats would hold the room. The archivist lets a question wait for a seat, where it refused it. A follower has the same gates.
 
@@ -56,7 +56,7 @@ Only read: `X-Forwarded-For` is believed from loopback alone, so a client can fo
 
 **Cause.** An answer holds its room until it is read, and a client that read a little every 20 s was never closed. A smaller part for each address would only take more addresses, and one IPv6 /56 has 256.
 
-**The fix.** [Two rules](../../docs/design/server.md#gates). The last quarter of the room is for addresses that hold none, so four hoarders delay nobody. Against more, the room is taken back: while another address needs it,
+**The fix.** [Two rules](../../docs/design/server.md#fair-shares). The last quarter of the room is for addresses that hold none, so four hoarders delay nobody. Against more, the room is taken back: while another address needs it,
 slow connections are closed, first those of the addresses that hold most. The socket says who is slow, so an answer that waits for the line is never held against its client.
 
 **Tests.** `four_addresses_that_hardly_read_leave_room_for_another` now passes, by the first rule alone. These fail without the second: `a_slow_client_gets_whole_blocks_beside_hoarders_who_keep_coming_back` (500 kB/s, beside 4, 12 and 30 addresses

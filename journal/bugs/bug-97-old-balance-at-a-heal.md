@@ -32,7 +32,7 @@ So a source that is lost gains nothing by it. And a moving one is asked for its 
 A follower passes on the word's age, counted from when it asked, and after 10 s the word is void. An echo is never younger than what it echoes, so a ring needs no rule of its own. No wall clock is read, and a liar can claim no more than it could.
 Among over 96 validators `heard_stake` can be a minute old, so the validator's links must agree with it. The first case was also run with `vote_collectors = 2`, where the cut-off validator said that it heard all, and its links that it did not.
 
-The time in a header would be proven, but it is [behind for minutes after a stall](../../docs/design/time.md#after-a-stall), and the follower's own clock may be wrong.
+The time in a header would be proven, but it is [behind for minutes after a stall](../../docs/design/time.md#a-date-in-doubt), and the follower's own clock may be wrong.
 
 **The tests.** `nor_when_they_get_old_blocks_from_each_other` and `followers_that_name_each_other_do_not_vouch_…` failed before. The tester's runs now give no old balance.
 

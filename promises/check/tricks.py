@@ -97,7 +97,7 @@ class Tricks:
         self.again_and_again(pay, 10)
 
     def do_two_runs(self):
-        """Two runs of one script pay one invoice under one `--receipt`, and act on each exit status as docs/reference/api.md says.
+        """Two runs of one script pay one invoice under one `--receipt`, and act on each exit status as docs/guide/paying.md says.
         The shop lacks the money until its first transfer has expired. The second run is far from the validator."""
         near, delay_s = self.apis[self.honest[0]], [0]
         endpoint = lambda api: (api.split(":")[0], int(api.split(":")[1]))

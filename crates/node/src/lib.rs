@@ -8,7 +8,7 @@
 //! ```
 //!
 //! The core thread owns the machine, and waits for nothing but its inbox. Whatever takes time, it hands to another
-//! thread, whose result comes back as an event. `docs/design/node.md` lists the threads, the queues and their limits.
+//! thread, whose result comes back as an event. `docs/design/node.md` lists the threads.
 
 mod anchored;
 mod config;

@@ -1,8 +1,8 @@
 //! Decides Tidewater's promises from outside.
 //!
-//! The checker sees only a record of what clients sent and got back (`docs/record.md`). It was written from the
+//! The checker sees only a record of what clients sent and got back (`docs/reference/record.md`). It was written from the
 //! documents, and shares no code with the system: it has its own parsers, Merkle trees, certificate rules, leader
-//! schedule and ledger. `docs/checker.md` lists the promises and says how each is decided.
+//! schedule and ledger. `report.rs` lists the promises and says how each is decided.
 
 mod chain;
 mod checks;

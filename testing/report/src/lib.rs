@@ -39,7 +39,7 @@ use self::measure::{Latency, RAMP_US, SETTLE_US, Spans, slowest_per_s};
 
 const MAX_SEND_LAG_MS: f64 = 10.0;
 
-/// The contents of `report.json`, whose keys `docs/lab.md` explains.
+/// The contents of `report.json`, whose keys `docs/reference/lab.md` explains.
 #[derive(Serialize)]
 pub struct Report {
     seed: u64,

@@ -1,5 +1,5 @@
 //! Runs real validator processes, on one host or on several, under load, faults and floods, and records what clients
-//! see. `docs/lab.md` says how to use it.
+//! see. `docs/reference/lab.md` says how to use it.
 
 pub mod cluster;
 pub mod fleet;

@@ -46,7 +46,7 @@ pub enum Disk {
 /// Something that goes wrong, or right again. `V` names validators: a scenario by [`Who`], a record by their ids.
 #[derive(Debug, Clone, PartialEq, Serialize, Deserialize)]
 #[serde(tag = "action", rename_all = "snake_case", deny_unknown_fields)]
-#[expect(missing_docs, reason = "docs/record.md has the table of actions and their fields")]
+#[expect(missing_docs, reason = "docs/reference/record.md has the table of actions and their fields")]
 pub enum Fault<V = Vec<ValidatorId>> {
     Kill {
         validators: V,

@@ -1,5 +1,5 @@
 //! What the lab is asked to do, and the plan that follows from it: stakes, hosts, faults, and the names of lies and
-//! floods. Runs, forecasts and reports all start from here. `docs/lab.md` explains a scenario file.
+//! floods. Runs, forecasts and reports all start from here. `docs/reference/lab.md` explains a scenario file.
 
 pub mod brake;
 pub mod clock;

@@ -16,7 +16,7 @@ use crate::flood::Flood;
 use crate::lie::Lie;
 use crate::profile::Profile;
 
-/// The contents of a file in `scenarios/`. `docs/lab.md` explains each key.
+/// The contents of a file in `scenarios/`. `docs/reference/lab.md` explains each key.
 #[derive(Debug, Clone, Serialize, Deserialize)]
 #[serde(default, deny_unknown_fields)]
 pub struct Scenario {
@@ -239,7 +239,9 @@ impl Scenario {
             base.extend(std::mem::take(profile));
             *profile = base;
         }
-        table.try_into().with_context(|| format!("{} is not a scenario; see docs/lab.md", path.display()))
+        table
+            .try_into()
+            .with_context(|| format!("{} is not a scenario; see docs/reference/lab.md", path.display()))
     }
 
     /// The load, step by step.

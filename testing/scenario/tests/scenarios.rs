@@ -40,7 +40,7 @@ fn every_shipped_scenario_makes_a_plan() {
 
 #[test]
 fn the_documented_scenario_makes_a_plan() {
-    let guide = fs::read_to_string(root().join("docs/lab.md")).unwrap();
+    let guide = fs::read_to_string(root().join("docs/reference/lab.md")).unwrap();
     let plan = plan_text(guide.split("```toml").nth(1).unwrap().split("```").next().unwrap()).unwrap();
     assert_eq!((plan.scenario.profile.loss_percent, plan.scenario.profile.regions.len()), (3.0, 5));
     assert_eq!(plan.faults[1].fault, Fault::Kill { validators: vec![0, 1] });
@@ -57,7 +57,7 @@ fn crashes_spare_the_liars_and_neither_passes_its_share() {
     assert!((18.9..=19.0).contains(&stake::to_percent(plan.stake_of(liars))));
 }
 
-/// The hosts that `docs/lab.md` lays out for the `fleet-*` scenarios.
+/// The hosts that `docs/reference/lab.md` lays out for the `fleet-*` scenarios.
 fn plan_on_fleet(path: PathBuf) -> anyhow::Result<Plan> {
     let scenario = Flags { scenario: Some(path), ..Flags::default() }.scenario()?;
     let mut list = String::new();

@@ -1,4 +1,4 @@
-//! The real validator under simulated time, network and disks. `docs/simulator.md` says what it does and checks.
+//! The real validator under simulated time, network and disks. `docs/testing.md` says what it does and checks.
 //!
 //! From a seed, `draw` makes a `plan`. The `world` plays it, the `driver` stands in for the node, and the `oracle`
 //! watches. Nothing else goes in, so a seed replays exactly.
@@ -68,7 +68,7 @@ fn pick<T: Copy>(rng: &mut impl Rng, choices: &[T]) -> T {
 #[derive(Debug, Clone, clap::Args)]
 pub struct Options {
     /// The seeds from FROM up to but not including TO. Some ranges from 800000 on have faults of one kind, which
-    /// docs/simulator.md lists
+    /// docs/testing.md lists
     #[arg(long, value_name = "FROM..TO", value_parser = parse_seeds)]
     pub seeds: Range<u64>,
     /// How many run at once [default: one on each core]
@@ -98,7 +98,7 @@ struct Summary {
     most_steps: u64,
     /// For each check, how many seeds failed it.
     failures: BTreeMap<&'static str, u64>,
-    /// How many seeds missed a time because syncs outlast a slot, which `docs/design/promises.md` lists as a known miss.
+    /// How many seeds missed a time because syncs outlast a slot, which `docs/testing.md` lets pass.
     misses: u64,
 }
 

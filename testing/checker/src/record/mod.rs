@@ -1,4 +1,4 @@
-//! Reads the folder that `docs/record.md` describes.
+//! Reads the folder that `docs/reference/record.md` describes.
 
 mod answer;
 mod binary;

@@ -110,5 +110,5 @@ pub(super) fn limits(expectations: &[Judged]) -> String {
         ]
     });
     let body = table("figures", &["key", "figure", "limit", ""], rows);
-    section("The scenario's limits", "On keys of report.json, which docs/lab.md explains.", body)
+    section("The scenario's limits", "On keys of report.json, which docs/reference/lab.md explains.", body)
 }

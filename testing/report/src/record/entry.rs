@@ -24,7 +24,7 @@ const COMPRESSION_LEVEL: i32 = 1;
 
 /// Something that a client did or was told.
 #[derive(Debug, Clone, PartialEq, BorshSerialize, BorshDeserialize)]
-#[expect(missing_docs, reason = "docs/record.md has the table of entries and their fields")]
+#[expect(missing_docs, reason = "docs/reference/record.md has the table of entries and their fields")]
 pub enum Entry {
     Offered {
         scheduled_us: Micros,

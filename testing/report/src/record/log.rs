@@ -29,7 +29,7 @@ pub struct Line {
 /// What a line says.
 #[derive(Debug, Clone, Serialize, Deserialize)]
 #[serde(tag = "type", rename_all = "snake_case")]
-#[expect(missing_docs, reason = "docs/record.md describes each type and its fields")]
+#[expect(missing_docs, reason = "docs/reference/record.md describes each type and its fields")]
 pub enum Happening {
     Load { start_us: Micros, end_us: Micros },
     Drained,
@@ -68,7 +68,7 @@ pub struct Request {
 /// Why a request was made.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(rename_all = "snake_case")]
-#[expect(missing_docs, reason = "docs/record.md has the table of purposes")]
+#[expect(missing_docs, reason = "docs/reference/record.md has the table of purposes")]
 pub enum Purpose {
     Sample,
     Restart,

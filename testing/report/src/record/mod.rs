@@ -1,4 +1,4 @@
-//! The record of a run: everything that clients sent and got back. `docs/record.md` is its specification.
+//! The record of a run: everything that clients sent and got back. `docs/reference/record.md` is its specification.
 
 mod entry;
 mod log;

@@ -1,5 +1,5 @@
 //! Plays a scenario on real validators in simulated time, with limited links and measured processor costs, so that one
-//! machine can tell how 1,200 would fare. `docs/lab.md` says what is modelled and what is not.
+//! machine can tell how 1,200 would fare. `docs/reference/lab.md` says what is modelled and what is not.
 //!
 //! Nothing reaches another host sooner than the shortest wire allows. So all hosts run side by side for that long, and
 //! then exchange what they sent. The outcome does not depend on the number of threads.

@@ -1,95 +1,8 @@
-# The checks
+# What the checks caught
 
-Four layers check [the promises](design/promises.md), besides the ordinary tests. Each sees something that the others cannot.
-
-| layer | runs | is blind to | in `./test` |
-|---|---|---|---|
-| [model check](../spec/README.md) | the real voting rules, in every order, within small bounds | time, blocks' contents, the rest of the validator | about 160,000 states |
-| [simulator](simulator.md) | the real validator, under simulated time, network and disks, with liars | the node's threads, the API, the store's bytes | 750 seeds, 40 with a liar that mangles, 16 with slow events, and every lie |
-| [real runs](lab.md), judged by [the checker](checker.md) | real processes under load and faults, seen only as clients see them | syncs, votes in no certificate, rare orders | small clusters; doctored records |
-| [fuzz targets](../journal/fuzzing.md) | every decoder, the links, a live validator, and our signature arithmetic, which also has [a proof](../journal/proving-the-field-code.md) | most rules of the protocol | seeded mutations |
-
-At full size, after `cargo build --release --workspace`:
-
-    cargo test -p tidewater-votor --test model --release -- --ignored
-    target/release/tidewater-lab sim --seeds 0..100000
-    tools/metered-lab sim --seeds 0..10000
-    target/release/tidewater-lab suite --out out/all    # every scenario that the machine can carry
-    fuzz/run 600
-
-## The check from outside
-
-    promises/run
-
-[`promises/PROMISES.md`](../promises/PROMISES.md) lists 110 promises: the brief's at full strength, and what the documents add. A promise's words and number never change.
-That one command installs what it lacks, builds, and [plays scenarios](../promises/check/README.md) on real processes, three of them drawn from fresh seeds. Beside the lab's load, a second client questions every node and pays
-through the program and the TypeScript client. A judge that shares no code with Tidewater holds each answer against the chain. The faults include reboots, snapshots, power cuts, reads that fail, hung disks, broken logs and clocks that jump. Unlike the checker, it excuses nothing that a document admits, so it fails for as long as a known issue breaks a promise.
-
-It ends with the table for [the audit](audit.md): each promise's verdict, beside that on 136a673. Expect about 20 minutes on 24 idle cores, and it is timed, so `./test` runs only three short scenarios, by their verdicts on safety.
-It also runs `promises/check/doctor.py`, which spoils a saved record in some sixty ways and requires the judge to notice each. To try an upgrade of a running chain, give `promises/run` the last release's programs with `--old-programs`.
-
-## Compatibility with earlier releases
-
-    tools/compatibility/check_fixtures.py
-
-`./test` runs this. It builds no old code: `tools/compatibility/0.1.0.tar.xz` holds what that release's own program wrote and answered, and the examples of its documents. Its keys are for this test only.
-
-| part | from the release | today's programs must |
-|---|---|---|
-| `folders` | a genesis, keys, configs and 36 receipts; the folders of four validators with archived volumes, and of two followers with statement indexes. One of each had joined from a snapshot, and half were killed | verify each receipt, and open each folder with no peer running. Then resume the chain, give the same blocks, receipts, balances and statements, and take a payment |
-| `commands` | a devnet; every console example of the API's and the follower's pages, and 15 more commands; the TypeScript and Rust examples | carry that devnet on. Give the same exit statuses, and every JSON field, flag, config key, route, parameter and metric. Compile the examples against today's clients, and run those that are whole programs |
-| `launch` | the guide's commands for a launch | launch three validators by them, and pay |
-
-It runs as root of a user namespace, with a loopback of its own. On a machine that allows none, `./test` says that it skips this and the short scenarios.
-An anchor does not outlast a boot, so the fixture has none, and its disks are confirmed. The scenario `upgrade` tries the takeover of a real one.
-The fixture's history is too short to have filled a file of the log, or a run of the id index.
-
-To make it again, or one for a later release, build that release and run `tools/compatibility/make_fixture.py PROGRAM SOURCE tools/compatibility/VERSION.tar.xz`. The check takes every fixture in that folder.
-
-## Python
-
-`./test` runs `ruff check` on every Python file but those that `ruff.toml` lists, and `mypy --strict` on those of them that are no tests.
-
-## Each promise, and what covers it
-
-The names are those that each layer prints. Tests are named by their crate and file.
-
-| promise | model | simulator | checker | tests |
-|---|---|---|---|---|
-| 1 One outcome | `Fork`, `Bypass`, `ConflictingVotes` | certificates agree, thresholds, no conflict, voting rules | `one_outcome`, `honest_votes_agree` | votor `fallback`, `finality`; chain `attacks` |
-| 2 One chain | `Fork` | one chain, proof | `one_chain`, `proofs_verify` | chain `receipts` |
-| 3 Rebuildable | | rebuildable, durable first, one slice, shares first, archived answers | `rebuildable`, `finality_resumes` | node `durability`; store `crashes`, `damage`, `pruning`; archive `coding`, `keeping`; node `archive`; rotor `coding`, `fetching` |
-| 4 Two seconds | `Stuck` (progress, not time) | two seconds, honest leaders, live once healed | `two_seconds_certified`, `two_seconds_final`, `finality_after_heal` | the simulator's splitter, and its split across a partition |
-| 5 One round | | one round | `one_round` | votor `finality` |
-| 6 Never reordered | | in order | `never_reordered`, `streams_have_no_gaps` | node `finality` |
-| 7 Money adds up | | money | `money_adds_up`, `balances_match`, `bad_transfers_fail` | ledger `model` |
-| *Skipped* is definitive | `Bypass` | | `skipped_is_definitive` | node `finality` |
-| *Expired* is definitive | | answers | `expired_is_definitive` | node `finality`, `archive`; chain `registers`; client `liars` |
-| [A restart](design/restarts.md) contradicts nothing, and catches up first | restarts, the fence, and restored backups | no conflict, old disk, catches up first | `restarts_catch_up`, `reads_follow_receipts` | votor `restart`; store `reopening` |
-| [A block's time](design/time.md) | | time | `blocks_are_dated` | chain `time`; lab `clocks` |
-| [A snapshot](design/snapshots.md) is the ledger, and proves its balances | | one root, proof, money | `balances_match` | snapshot `snapshot`; chain `balances`; node `snapshots`; store `pruning` |
-| Memory stays flat | | bounded state | in the report, not the checker: `floods.toml`, `long-stall.toml` | net `queue`; node `refusals` |
-| Nothing panics on input | | any panic | `no_exit_or_complaint` | the fuzz targets; node `refusals` |
-
-Too many liars must show. The model finds a fork with a liar of 20%, the simulator with 36%, and the checker with 45%.
-
-## What an operator is given
-
-| check | runs |
-|---|---|
-| `tools/check_package.py` | dpkg, on a scratch root: it installs the Debian package, runs a chain from it, installs it again and purges it. systemd itself is not run |
-| `tools/check_proxy.py` | HAProxy before a devnet: TLS, streams, each limit, and one connection behind for each client |
-| `tools/check_monitoring.py` | Prometheus on a devnet: every query of the Grafana dashboard gives a line, and every metric that the alerts name is served. Grafana itself is not run |
-| `ops/alerts.test.yml` | the alerts, on made-up series |
-| `cargo deny` | every library's licence and source, against `deny.toml` |
+Which layer caught each [planted bug](../docs/testing.md#planted-bugs) when it was last tried, and the real bugs that the checks found before release 0.1.0.
 
 ## Planted bugs
-
-A check that cannot fail proves nothing. Each bug is a patch in [`tools/planted/bugs`](../tools/planted/bugs), which names the checks that must catch it. The table below has most of them.
-
-    tools/planted/run                          # every bug, in a scratch copy of HEAD; fails if one gets through
-    tools/planted/run --layers sim no-fence
-    tools/planted/run --control                # the same checks with nothing planted; fails on any alarm
 
 The simulator gets 1,000 seeds, or those that the patch names. If none fails, it runs the aimed tests that the patch names, which
 are simulations with scripted faults. A real run is 6 validators for 15 s, with the liar or the crash that the patch names, and
@@ -225,12 +138,12 @@ seeds, the model, the fuzzing, the node's tests, or the one real run that was re
 | `follower-loyal` to a source that drops transfers | – | **follower** | not run | – | not run |
 | `statement-lacks-debits` | – | – | **`streams_have_no_gaps`** | – | **caught** |
 
-Each of [bugs 1 to 11](../journal/README.md#the-bugs) has a planted bug. All 104 were planted again on commits from `b212ff9` to `70c2f6e`, and each was caught: 96 by their tests, and the other eight by the simulator.
+Each of [bugs 1 to 11](README.md#the-bugs) has a planted bug. All 104 were planted again on commits from `b212ff9` to `70c2f6e`, and each was caught: 96 by their tests, and the other eight by the simulator.
 The six rows after `any-parent` ran on a0267ee. So did the simulator for that bug, for `witness-forgets` and for `word-waits-for-sync`.
 
 `segments-unverified` costs only time, since the whole block is checked again. `blocks-unverified` removes that check too.
-The journals of [the model](../journal/model-check.md), [the simulator](../journal/simulator.md) and
-[the fuzzers](../journal/fuzzing.md) list more bugs, planted by hand.
+The journals of [the model](model-check.md), [the simulator](simulator.md) and
+[the fuzzers](fuzzing.md) list more bugs, planted by hand.
 
 **What was missing.**
 
@@ -263,27 +176,27 @@ The commits and the journal say more.
 |---|---|
 | fuzzing | The chain could stall for good. Votes of a skip-certified slot were never sent again, though the next slot needed them (b8fc5c4). |
 | the checker | A validator whose data folder had a damaged label exited, instead of catching up (9ee5105). |
-| the checker | Among 200 validators short of processor, finality came over 2 s after a heal ([journal](../journal/healing.md)). |
+| the checker | Among 200 validators short of processor, finality came over 2 s after a heal ([journal](healing.md)). |
 | the checker | In the stall of Example 44, no validator had the promised evidence: each half saw only its own slice (d77376a). |
-| the checker | After a real power cut on all, validators answered from before their own receipts ([journal](../journal/receipts-and-power-cuts.md)). |
-| the checker | After a restart of all, two windows timed out one after the other, and a slot took 2.1 s ([journal](../journal/receipts-and-power-cuts.md#the-slots-after-a-restart-of-all)). |
-| real runs | A block that had streamed through a stall lifted the limit on blocks just as the backlog came ([journal](../journal/shared-machines.md)). |
+| the checker | After a real power cut on all, validators answered from before their own receipts ([journal](receipts-and-power-cuts.md)). |
+| the checker | After a restart of all, two windows timed out one after the other, and a slot took 2.1 s ([journal](receipts-and-power-cuts.md#the-slots-after-a-restart-of-all)). |
+| real runs | A block that had streamed through a stall lifted the limit on blocks just as the backlog came ([journal](shared-machines.md)). |
 | the forecast | Under heavy loss, a third of a large committee voted to skip a live leader ahead of time (the same journal). |
 | the checker | The lab's audit left out validators that were slow to answer, and did not say so. |
 | the model check | The stated condition for the fence was too weak. An asker that counts its own answer is within the 20%, and so is an answerer until it has passed its own fence. |
 | the simulator | Liars that sent only a segment's path kept a block from an honest leader until it was skipped (c99b648). |
-| real runs | The lab's retries fed on themselves in a stall: twelve attempts for each transfer ([journal](../journal/load-generator.md)). |
+| real runs | The lab's retries fed on themselves in a stall: twelve attempts for each transfer ([journal](load-generator.md)). |
 | the simulator | Liars could keep everything from finality, with a block whose transfers were too far beyond the tip and whose body came before its header (5c14e25). |
 | the store's tests | A frame that had lost only trailing zeros passed for whole, and a log cut short in its last frame kept its fence (e987496). |
 | Rotor's tests and review | Flooders starved all other repair, a second signature on one header split a slice's pieces, a far source was dropped, and a dripping one held a fetch (9d5e35d). |
-| the forecast | In a repair storm, far validators asked far peers, waited out silent refusals, and had sat out a common start ([journal](../journal/repair.md)). |
-| the floods | Pongs had no limit, and go ahead of blocks (815943f). A stranger's and two validators' floods together outran the receiving thread, and cost their victim its windows ([journal](../journal/floods.md)). |
+| the forecast | In a repair storm, far validators asked far peers, waited out silent refusals, and had sat out a common start ([journal](repair.md)). |
+| the floods | Pongs had no limit, and go ahead of blocks (815943f). A stranger's and two validators' floods together outran the receiving thread, and cost their victim its windows ([journal](floods.md)). |
 | an emulated old processor | Code compiled for AVX-512 leaked into other crates, and crashed (53fa7f6). |
 | reading the code | With `send_datagrams_per_s` set, messages for one peer that the limit held back, a leader's pieces among them, waited for the next send (4945ece). |
 | reading the code | `tidewater submit` with the wrong genesis deleted the only copy of an unfinished transfer (f3bed14). |
-| a second client | Ten gaps in the API's documents, one of which could make a merchant pay twice ([journal](../journal/typescript-client.md)). |
+| a second client | Ten gaps in the API's documents, one of which could make a merchant pay twice ([journal](typescript-client.md)). |
 
-[The simulator](../journal/simulator.md) also found these:
+[The simulator](simulator.md) also found these:
 
 | commit | bug |
 |---|---|
@@ -297,8 +210,8 @@ The commits and the journal say more.
 | c683ac0 | A validator was slow to ask for the certificate of a window that the others had skipped without it. |
 | c174a3e | Near liars could stall the fetch of every block anew, and cost an honest leader its window. |
 | after 1cb9262 | A validator that had been far behind did not fetch the ready parent, and lost its own window. Since 8528008 the wanted blocks are read from the pool afresh. |
-| 805de11 | The windows just after a returning leader's fence were skipped before it could vote. [An audit](../journal/audit-of-0.1.0.md) saw it once on real processes; a stricter oracle then saw it in 18 seeds of 2,000. |
+| 805de11 | The windows just after a returning leader's fence were skipped before it could vote. [An audit](audit-of-0.1.0.md) saw it once on real processes; a stricter oracle then saw it in 18 seeds of 2,000. |
 | eaf8325 | A long run of missing certificates was fetched too slowly for the two seconds. A leader whose only ready parent was lost did not ask for another's certificates. |
 | after 77304df | **The chain could stall for good.** A block had only a notar-fallback certificate, all who held it died, and the skip certificate that leads round it lacked the vote of one who had never timed that slot out (seed 1025428). A fetch also waited over a second for a dead source, whose round trip had been timed across a partition (51508). |
-| after d8857b9 | **That stall was mended only in part.** It remained if the chain had skipped on for 64 slots, or if the needed voter had restarted. Reading found both, and aimed tests showed them; no drawn seed had. Such a block is now not certified at all ([journal](../journal/lost-blocks.md)). |
-| after 781643d | Near liars took turns at keeping a parent from the next leader (seeds 73910 and 109803; [journal](../journal/repair.md#near-liars-take-turns)). Timeouts stayed long after a stall that had spared pings (89066). |
+| after d8857b9 | **That stall was mended only in part.** It remained if the chain had skipped on for 64 slots, or if the needed voter had restarted. Reading found both, and aimed tests showed them; no drawn seed had. Such a block is now not certified at all ([journal](lost-blocks.md)). |
+| after 781643d | Near liars took turns at keeping a parent from the next leader (seeds 73910 and 109803; [journal](repair.md#near-liars-take-turns)). Timeouts stayed long after a stall that had spared pings (89066). |
