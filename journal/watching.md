@@ -14,6 +14,9 @@ One run each: 1,000 payments to 1,000 merchants over ten seconds, on a devnet in
 | `statements`, sharing a watchlist | 1,000 | 164 | 214 |
 | `watch` | 1,000 | 99 | 121 |
 
+Streams that begin over 256 blocks back still fetch their first pages one by one. From height 1 of a chain of about 290 blocks, in a release build, all 1,000 payments came, with a p50 of 2,514 ms and a most of 4,717.
+By arithmetic, 10,000 such streams would run into the client's timeout, and throw. `watch` is the call for so many.
+
 ## How a follower learns the set
 
 Only the last option was built.
