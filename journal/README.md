@@ -6,6 +6,33 @@ A page tells of the code as it was when the page was written, and is not kept up
 A page whose design has since been *replaced* says so at its top.
 A page called *attacked* tells of an attempt to break a design, and is listed after it. [The glossary](../docs/design/protocol.md#glossary) has the words.
 
+## The twenty decisions that matter most
+
+1. [A block's hash covers a header, and not the coding](block-hash.md). Receipts are short, and blocks are stored without their pieces.
+2. [Blocks close on a cadence](slot-clock.md). No block waits for the one before to be final.
+3. [A leader starts before it has a parent](early-start.md). A window's first block is as full as the others.
+4. [Dead leaders are skipped ahead, after a pre-vote](pre-vote.md). A crash costs no timeout, and a minority cannot spoil a window.
+5. [Every validator attests to a block before any votes for it](bugs/bug-23-split-vote.md). A leader cannot halt the chain by splitting the votes.
+6. [Votes go through collectors](vote-collectors.md). All to all is too many datagrams among 1,200.
+7. [Votes are verified late, and in aggregate](vote-checking.md). A slot takes a few pairings, and not 1,200.
+8. [One rule ends every standstill](standstill.md). It needs neither knowledge of what is lost nor a right timeout.
+9. [Slices name accounts by number](account-numbers.md). A transfer of 160 bytes travels as 89.
+10. [Links are Noise over UDP, and not QUIC](transport.md). The protocol above already retries.
+11. [Congestion is measured from what links lose](congestion-control.md). A healthy chain pays nothing, and nobody sets a capacity.
+12. [Signatures are checked with our own vector arithmetic](signature-sum.md). They were half of a validator's work.
+13. [One log, and a sync before each vote](log.md). One sync covers a block and the vote for it.
+14. [A restarted validator waits for a fence](restarts.md). It cannot contradict votes that its disk has forgotten.
+15. [An anchor outside the data folder shows a restored disk](bugs/bug-01-restored-disks.md). No rule among peers can, and backups had forked the chain.
+16. [Old blocks are kept as coded shares](archive.md). Whole ones would take each validator 325 TB a year.
+17. [Snapshots are certified outside the blocks](snapshots.md). They can neither stall nor fork the chain.
+18. [An expiry has a short proof](till.md). A point of sale gets a definitive no in seconds.
+19. [Reads pass a barrier](read-barrier.md). A node knows that it is current, with no clock.
+20. [Each epoch has its own range of slots](the-boundary.md). No vote counts under two committees.
+
+[The first runs of 1,200 real validators](twelve-hundred.md) show what these have not yet achieved.
+
+## All pages, by subject
+
 | subject | is about |
 |---|---|
 | [Agreeing](#agreeing) | how votes are cast, sent and checked |
@@ -17,8 +44,6 @@ A page called *attacked* tells of an attempt to break a design, and is listed af
 | [The code and its checks](#the-code-and-its-checks) | how we know that it is right |
 | [Measuring](#measuring) | how the figures were got, and the earlier ones |
 | [The bugs](#the-bugs) | each bug that has been found since `136a673`: how it showed, its cause, its fix and what that cost |
-
-To read only a few, take [the split vote](bugs/bug-23-split-vote.md), [the standstill](standstill.md), [restored disks](bugs/bug-01-restored-disks.md) and [1,200 real validators](twelve-hundred.md).
 
 ## Agreeing
 
@@ -223,6 +248,7 @@ To read only a few, take [the split vote](bugs/bug-23-split-vote.md), [the stand
 - [One command on each host](one-command-on-each-host.md): running a scenario on many hosts
 - [Benchmarks of the first design](first-benchmarks.md): sixteen validators, commit by commit
 - [Benchmarks of the second design](earlier-benchmarks.md): two slots to a window, and the first runs on many machines
+- [Benchmarks up to release 0.1.0](benchmarks-of-0.1.0.md): fleets, forecasts, attacks and seeds, commit by commit
 - [Ten validators, against 0.1.0](ten-validators.md): what each change to the processor's work gained, run by run
 
 ### Large committees
