@@ -21,15 +21,47 @@ from cryptography.hazmat.primitives.asymmetric.ed25519 import Ed25519PrivateKey
 
 from formats import address, climb, from_json
 from reads import Reads
-from side import DEAD, now
+from side import BROKEN_OFF, DEAD, now
 
-WEBHOOK, BALANCER = ("127.0.0.1", 19006), ("127.0.0.1", 19007)
+WEBHOOK, BALANCER, HOARDER = (("127.0.0.1", port) for port in (19006, 19007, 19008))
 # No payout begins later than this before the load ends, so that each has calm in which to finish.
 PAYOUT_MARGIN_US = 30_000_000
 
 
+class QuietHandler(http.server.BaseHTTPRequestHandler):
+    def log_message(self, format: str, *_: object) -> None:
+        pass
+
+
 class Merchants(Reads):
     is_balanced = False
+
+    def do_hoard(self) -> None:
+        """Serves a node that answers reads, and calls transfers expired. It passes some on much later, and the rest never."""
+        side = self
+
+        class Hoarder(QuietHandler):
+            def do_GET(self) -> None:
+                with suppress(*BROKEN_OFF):
+                    response = side.open(random.choice(side.honest), self.path, accept=self.headers.get("accept", "*/*"))
+                    self.answer(response.status, response.getheader("content-type"), response.read())
+
+            def do_POST(self) -> None:
+                lines = self.rfile.read(int(self.headers["content-length"])).splitlines(keepends=True)
+                side.note("hoarded", transfers=len(lines))
+                with suppress(*BROKEN_OFF):
+                    self.answer(422, "application/problem+json", b'{"type":"","title":"","status":422,"detail":"","code":"expired"}')
+                    time.sleep(random.uniform(0, 12))
+                    side.open(random.choice(side.honest), "/v1/transfers/stream", b"".join(lines[::2])).read()
+
+            def answer(self, status: int, media: str, body: bytes) -> None:
+                self.send_response(status)
+                self.send_header("content-type", media)
+                self.send_header("content-length", str(len(body)))
+                self.end_headers()
+                self.wfile.write(body)
+
+        threading.Thread(target=http.server.ThreadingHTTPServer(HOARDER, Hoarder).serve_forever, daemon=True).start()
 
     def do_payouts(self, longest_pause_s: str) -> None:
         """Pays one file after another. A long pause between two runs lets what was signed expire."""
@@ -54,6 +86,8 @@ class Merchants(Reads):
         """The amount tells the lines apart, except that those without a reference come in equal pairs."""
         count = random.choice([10, 150, 1200])
         lines = [(1 + k, f"pay-{k}") for k in range(count)] + [(1 + count + k // 2, "") for k in range(count)]
+        # Without one large line, the program would look the receiver up for each small one, and most kills would come before it signs.
+        lines.append((self.genesis.least + 1, "large"))
         table = "address,amount,reference\n" + "".join(f"{receiver},{amount},{reference}\n" for amount, reference in lines)
         (folder / "lines.csv").write_text(table)
         (folder / "longer.csv").write_text(f"{table}{receiver},{3 * count},extra\n")
@@ -61,8 +95,8 @@ class Merchants(Reads):
         (folder / "key").write_text(self.secret().hex() + "\n")
         self.note("payout", receiver=receiver, amounts=[amount for amount, _ in lines])
 
-        def pay(file: str, *more: object, kill_after_s: float | None = None) -> tuple[int, str]:
-            words = [folder / file, "--key", folder / "key", "--journal", folder / "journal", "--api", self.some_apis()]
+        def pay(file: str, *more: object, api: str = "", kill_after_s: float | None = None) -> tuple[int, str]:
+            words = [folder / file, "--key", folder / "key", "--journal", folder / "journal", "--api", api or self.some_apis()]
             outcome: tuple[int, str] = self.run(self.program, "pay", *words, *more, kill_after_s=kill_after_s)
             return outcome
 
@@ -73,6 +107,13 @@ class Merchants(Reads):
             if not self.over.is_set():
                 self.note("payout-run", receiver=receiver, status=status, text=text[-200:], is_last=is_last, height=self.height, rows=table)
 
+        if random.random() < 0.5:
+            status, text = pay("lines.csv", api=f"{HOARDER[0]}:{HOARDER[1]}", kill_after_s=3)
+            record(status, text, is_last=status == 1)
+            # Status 1 tells a script that it may pay in another way, so the payout is then given up.
+            if status == 1:
+                return
+            time.sleep(random.uniform(0, longest_pause_s) * (now() < self.end_us - PAYOUT_MARGIN_US))
         for _ in range(random.randint(1, 4)):
             twin = threading.Thread(target=pay, args=["lines.csv"], kwargs={"kill_after_s": random.uniform(0, 0.3)})
             if has_twin := random.random() < 0.3:
@@ -82,7 +123,6 @@ class Merchants(Reads):
             if has_twin:
                 twin.join()
             else:
-                # Status 1 tells a script that it may pay in another way, so the payout is then given up.
                 record(status, text, is_last=status == 1)
                 if status == 1:
                     return
@@ -133,10 +173,7 @@ class Merchants(Reads):
         """It refuses or drops about one message in seven."""
         side = self
 
-        class Webhook(http.server.BaseHTTPRequestHandler):
-            def log_message(self, format: str, *_: object) -> None:
-                pass
-
+        class Webhook(QuietHandler):
             def do_POST(self) -> None:
                 length = int(self.headers["content-length"])
                 if len(body := self.rfile.read(length)) < length:
