@@ -212,3 +212,12 @@ The second reviewer wrote these, so they need a third.
 |---|---|
 | The three tests of `policy/documented.rs` are deleted | They held a table of constants in the protocol's page against the code. The page now leaves those to the code |
 | `check_monitoring.py` and `the_documented_scenario_makes_a_plan` read other pages | Their text has moved, and their assertions are the same |
+
+## Resuming on a healthy chain
+
+Not yet reviewed.
+
+| change | reason |
+|---|---|
+| `a_trusted_log_waits_for_its_fence_only_while_blocks_become_final_without_it` expects no resumption after three blocks | [That convicted an honest leader](signing-state.md#three-blocks-of-grace-convicted-an-honest-leader). The test is stricter |
+| The test of known issue 107 is scripted, and expected to fail again | Its four seeds passed though the cause was not mended |

@@ -46,6 +46,25 @@ One wait of the old three stays. With over a fifth away, liars can vote and neve
 
 **Gone:** `start_patience`, `needed_since`, `moved_at`, `log_head`, `lacks_finality`, `Leader::earliest_close`, `Forfeit::from` and `is_stretched_in_vain`.
 
+## Three blocks of grace convicted an honest leader
+
+That price was too high. In the simulator, a leader of a healthy chain was put back 120 ms, with its anchor, as it began its window. It resumed, led the window again and was **convicted in 16 of 64 timings.** The rule of 0.1.0 waits for the fence there.
+A height cannot tell a straggler after a restart of all from one who is quickly back on a healthy chain, but its peers can.
+
+| option | verdict |
+|---|---|
+| Always wait for `standstill` | Not built. Every restart of all would pay for it |
+| Look for a gap in the blocks' times | Not built. A straggler may have seen no new block, and a leader chooses the time |
+| **Resume at once only if over 40% say that they are starting, and say so for a window's time after resuming** | Chosen. No message changes. Barriers, and validators with no log, still get the plain answer |
+
+A restart of all costs what it did. A quick return to a healthy chain sits out the fence, as in 0.1.0. One that is needed because others are down waits a round trip more, and one that is needed because liars say that they vote waits `standstill`.
+**Still wider than 0.1.0:** any 1.1 s with nothing final makes an anchored log resume, and one dead or lying leader can bring that about.
+
+Two more faults were found by reading, and have unit tests only.
+
+- A validator resumes on the first 60% of the answers, and then ignored a later one that showed a lost vote. That now revokes its log, as a certificate does.
+- An anchor's device moves to a second machine, which loses power before its records reach the device, and moves back. The first machine then found its own old record beside a matching anchor. A start now erases, with a sync, any record that it does not believe. Without `/proc`, which tells boots apart, none is believed.
+
 ## A wrong guess
 
 Three tests of empty disks failed at first, and looked like a stall of the new rules. It was the liar: its second twin now started after the first had voted, was shown that vote, and revoked itself. Twins now ignore such answers.

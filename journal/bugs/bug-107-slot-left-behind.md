@@ -11,4 +11,4 @@ Several windows were skipped before the next block, which was notarized 1.9 to 2
 **No fix was tried.** Votes are dropped so that memory stays flat while nothing is final. Keeping those of slots without a certificate needs a bound of its own.
 Nor is it a small change: a validator casts no vote below that same floor, and one that resumes from its log relies on where it lies.
 
-**The test.** `a_slot_that_a_long_partition_has_left_behind_is_certified_within_two_seconds_of_the_heal`, in [the simulator's attacks](../../testing/sim/src/attacks/known_issues.rs), plays those draws. It is expected to fail. Any change can shift a seed, so its passing alone will not show a fix.
+**The test.** `a_slot_that_a_long_partition_has_left_behind_is_certified_within_two_seconds_of_the_heal`, in [the simulator's attacks](../../testing/sim/src/attacks/known_issues.rs), scripts it, for those draws no longer show it. It is expected to fail. Its control heals while the slot's votes are still kept, and passes.

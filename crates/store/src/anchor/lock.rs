@@ -36,6 +36,11 @@ impl Seeds {
         let boot = if_present(fs::read(BOOT_ID)).context("read", Path::new(BOOT_ID))?;
         Ok(Self { device: seed(None), boot: seed(boot) })
     }
+
+    /// That takes `/proc`.
+    pub(super) fn can_tell_boots_apart(self) -> bool {
+        self.boot != self.device
+    }
 }
 
 /// Ties a mark to one file, so that a copy which was saved somewhere and put back vouches for nothing.

@@ -181,8 +181,10 @@ impl Anchor {
     }
 
     /// What the key has signed beyond its log. Unless that `is_whole`, the key may have signed elsewhere, so this is forgotten.
+    /// So is a record that is not believed here, for the machine that wrote it would believe it if the anchor's device came back.
     pub(crate) fn signing_state(&self, is_whole: bool) -> Result<Option<SigningState>> {
-        if is_whole { Ok(self.signing.read()) } else { self.signing.clear().map(|()| None) }
+        let state = self.signing.read().filter(|_| is_whole && self.lock.seeds.can_tell_boots_apart());
+        state.map_or_else(|| self.signing.clear().map(|()| None), |state| Ok(Some(state)))
     }
 
     /// The validator is about to sign on the strength of this log, so from now on no other is whole.

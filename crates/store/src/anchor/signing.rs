@@ -1,6 +1,6 @@
 //! The file beside the anchor that holds the validator's [`SigningState`].
 //!
-//! It is never synced, so that no signature waits for a disk. The kernel keeps it across a kill, and its checksum is seeded
+//! A record is never synced, so that no signature waits for a disk. The kernel keeps it across a kill, and its checksum is seeded
 //! with the boot, so nothing that a power cut has left in it is believed.
 
 use std::fs::File;
@@ -48,9 +48,10 @@ impl SigningFile {
         self.store(Some(state))
     }
 
-    /// For when the key may have signed without this file.
+    /// For when the key may have signed without this file. It is synced, so that no power cut brings the old record back.
     pub(super) fn clear(&self) -> Result<()> {
-        self.store(None)
+        self.store(None)?;
+        self.file.sync_data().context("sync", &self.path)
     }
 
     fn store(&self, state: Option<&SigningState>) -> Result<()> {

@@ -29,6 +29,7 @@ mod pinned_cursor;
 mod prompt_liar;
 mod recovered_weight;
 mod relapse;
+mod rolled_back;
 mod second_absence;
 mod second_word;
 mod skipping_ahead;
