@@ -54,13 +54,18 @@ impl Model {
     fn holds(&self) -> bool {
         let start = vec![Node { certified: 0, voted: REACH, starting: false }; self.honest.len()];
         let (mut seen, mut stack) = (BTreeSet::from([start.clone()]), vec![start]);
+        let mut has_returned = false;
         while let Some(nodes) = stack.pop() {
             let mut askers = (0..nodes.len()).filter(|&k| nodes[k].starting);
             if askers.any(|asker| self.lowest_fence(&nodes, asker) <= nodes[asker].voted) {
                 return false;
             }
-            stack.extend(self.successors(&nodes).filter(|next| seen.insert(next.clone())));
+            for next in self.successors(&nodes) {
+                has_returned |= nodes.iter().zip(&next).any(|(was, is)| was.starting && !is.starting);
+                stack.extend(seen.insert(next.clone()).then_some(next));
+            }
         }
+        assert!(has_returned, "nobody has passed a fence");
         println!("{:?}: {} states", self.honest, seen.len());
         true
     }
@@ -70,9 +75,9 @@ impl Model {
         let exists = |&window: &u64| self.stake_with_liar(|k| nodes[k].voted >= window) >= 60;
         let highest = (0..=LAST_WINDOW).rfind(exists).unwrap_or(0);
         let votes = (0..nodes.len()).flat_map(move |k| {
-            // To be ready in the fence's window takes a certificate in the one before.
-            let from =
-                if nodes[k].starting { self.lowest_fence(nodes, k) - 1 } else { nodes[k].certified + 1 };
+            // To be ready in the fence's window takes a certificate in the one before. The fence was set in an earlier state,
+            // where it was found to lie beyond these votes, so this lets the validator pass any fence that it could have.
+            let from = if nodes[k].starting { nodes[k].voted } else { nodes[k].certified + 1 };
             (from..=highest)
                 .map(move |certified| (k, Node { certified, voted: certified + REACH, starting: false }))
         });
