@@ -5,7 +5,7 @@ use std::sync::Arc;
 use borsh::{BorshDeserialize, BorshSerialize};
 use serde::{Deserialize, Serialize};
 
-use crate::{BlockId, Finality, Hash, Header, Slot, Transfer, Verifier, merkle};
+use crate::{BlockId, Chain, Finality, Hash, Header, Slot, Transfer, Verifier, merkle};
 
 /// Why a proof proves nothing.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, thiserror::Error)]
@@ -40,7 +40,7 @@ pub enum ProofError {
     /// The signatures are for an epoch that is not known, and are not the latest committee's. Fetch the epochs, and try again.
     #[error("the proof is of a later epoch than is known here; fetch the chain's epochs, and try again")]
     UnknownEpoch,
-    /// A header is a suffix block's, or its height is not of its slot's epoch.
+    /// A header is a suffix block's, or its height or its transfer is not of its slot's epoch.
     #[error("a header is of no block that the chain can have: the proof is forged")]
     WrongEpoch,
 }
@@ -160,8 +160,25 @@ pub struct Receipt {
 impl Receipt {
     /// Checks the whole receipt. It is for the caller to see that `transfer` is the payment that it awaits.
     pub fn verify(&self, verifier: &dyn Verifier) -> Result<(), ProofError> {
-        self.block.header.check_inclusion(&self.transfer, self.index, &self.path)?;
+        verifier.chain().check_inclusion(&self.block.header, &self.transfer, self.index, &self.path)?;
         self.block.verify(verifier).map(drop)
+    }
+}
+
+impl Chain {
+    /// As [`Header::check_inclusion`], and refuses a transfer that only a later epoch could hold. Otherwise the keys of a retired
+    /// committee could put a payment of today into a block of their own time.
+    pub fn check_inclusion(
+        &self,
+        header: &Header,
+        transfer: &Transfer,
+        index: u32,
+        path: &[Hash],
+    ) -> Result<(), ProofError> {
+        header.check_inclusion(transfer, index, path)?;
+        let lowest = self.first_height_for(transfer.payment.expires);
+        let is_inside = self.epoch_after(header.slot).is_none_or(|next| lowest < next.first_height);
+        is_inside.then_some(()).ok_or(ProofError::WrongEpoch)
     }
 }
 

@@ -47,7 +47,12 @@ impl Receipts {
     /// Checks that a `final` line proves `sent`, the caller's own copy of the transfer, and returns its block.
     pub fn check(&self, sent: &Transfer, line: &Inclusion) -> Result<&Arc<FinalityProof>, Fault> {
         let proof = self.proofs.get(&line.height).ok_or(Fault::Wrong("a receipt came without its block"))?;
-        proof.header.check_inclusion(&included(sent, line), line.index, &line.path)?;
+        self.verifier.chain().check_inclusion(
+            &proof.header,
+            &included(sent, line),
+            line.index,
+            &line.path,
+        )?;
         Ok(proof)
     }
 

@@ -4,7 +4,7 @@ use std::collections::HashSet;
 use std::sync::Arc;
 
 use parking_lot::Mutex;
-use tidewater_chain::{Aggregate, Chain, SignedSlice, Transfer, Verifier, Vote, VoteSignature};
+use tidewater_chain::{Aggregate, Chain, Hash, SignedSlice, Transfer, Verifier, Vote, VoteSignature};
 
 /// The cache holds from one to two times this many aggregates.
 const GENERATION: usize = 4096;
@@ -17,8 +17,8 @@ const GENERATION: usize = 4096;
 #[derive(Debug)]
 pub struct CachingVerifier {
     chain: Arc<Chain>,
-    /// The newer generation, then the older.
-    passed: Mutex<[HashSet<(Vote, Aggregate)>; 2]>,
+    /// The newer generation, then the older. Each entry names its committee, for a slot's can change when its epoch becomes known.
+    passed: Mutex<[HashSet<(Hash, Vote, Aggregate)>; 2]>,
 }
 
 impl CachingVerifier {
@@ -34,7 +34,7 @@ impl Verifier for CachingVerifier {
     }
 
     fn check_votes(&self, vote: &Vote, votes: &Aggregate) -> bool {
-        let key = (*vote, votes.clone());
+        let key = (self.chain.committee(vote.slot()).id(), *vote, votes.clone());
         if self.passed.lock().iter().any(|generation| generation.contains(&key)) {
             return true;
         }

@@ -109,7 +109,7 @@ pub fn check_watch_page(
         return Err(Fault::Wrong("the page does not end in its block"));
     }
     page.transfers.iter().try_for_each(|it| match list.concerns(&it.transfer.payment) {
-        true => Ok(header.check_inclusion(&it.transfer, it.index, &it.path)?),
+        true => Ok(verifier.chain().check_inclusion(header, &it.transfer, it.index, &it.path)?),
         false => Err(Fault::Wrong("a transfer is of no watched account")),
     })
 }

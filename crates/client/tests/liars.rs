@@ -4,6 +4,8 @@
 mod batches;
 #[path = "../examples/deposits/books.rs"]
 mod books;
+#[path = "liars/epochs.rs"]
+mod epochs;
 mod fake;
 #[path = "liars/freshness.rs"]
 mod freshness;
