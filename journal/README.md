@@ -236,6 +236,7 @@ A page called *attacked* tells of an attempt to break a design, and is listed af
 - [The audit of 0.1.0](audit-of-0.1.0.md): its verdicts, the earlier audits, and every review of a changed test until then
 - [The changed tests of 0.2.0, reviewed](changed-tests-of-0.2.0.md): a halt that the judge excuses, and the promises that the list lacks
 - [Fuzzing](fuzzing.md): every decoder
+- [Reviewing the speed work](reviewing-the-speed-work.md): a model review of the shortcuts that right answers rest on, and two forgeries by retired keys
 - [Proving the field code](proving-the-field-code.md): the proof, the fuzzing and the model review of our signature arithmetic
 - [What readers suspected of votes, restarts and stalls](suspected-votes.md): six suspicions, and one that is still undecided
 - [Shortening the manual](the-manual.md): what was cut, what moved, and why it misses its size

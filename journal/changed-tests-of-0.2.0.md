@@ -221,3 +221,9 @@ Not yet reviewed.
 |---|---|
 | `a_trusted_log_waits_for_its_fence_only_while_blocks_become_final_without_it` expects no resumption after three blocks | [That convicted an honest leader](signing-state.md#three-blocks-of-grace-convicted-an-honest-leader). The test is stricter |
 | The test of known issue 107 is scripted, and expected to fail again | Its four seeds passed though the cause was not mended |
+
+## Changed in the review of the speed work, not yet reviewed
+
+| change | reason |
+|---|---|
+| The model of the fence lets a validator return at any certificate from its last vote on, and asserts that one does | [Nobody ever returned.](reviewing-the-speed-work.md) It gains steps and loses none, and its committees and verdicts are the same |

@@ -31,7 +31,7 @@ A tight limb is below 2⁵¹ + 2¹⁸, and a loose one below 2⁶⁰. The field 
 
 | code | theorem |
 |---|---|
-| multiplication, squaring | Tight limbs give loose ones, with the right value modulo p. No lane overflows, and no multiplier's input is truncated. |
+| multiplication, squaring | Tight limbs give loose ones, with the right value modulo p. No sum, shift or multiplier loses bits that depend on the input. |
 | addition, subtraction, the carry | The same, from loose limbs to tight ones. The carry takes any 64-bit limbs. |
 | full reduction, `is_zero`, `is_odd` | The result is the one value below p, and the two tests are true of it. |
 | loading, selection, transposition, constants | The low 255 bits are loaded exactly. Lanes go where they should. Each field constant solves its equation. |
@@ -95,3 +95,20 @@ Because a library checks each refused signature by itself, a stream that is most
 We also streamed transfers through the API of four real validators, once with each backend, in bursts of 3 to 1,500 with none to all forged.
 A separate signer on Python's integers made them. All 2,197 forgeries were refused with `bad_signature`: cancelling pairs, `S` plus multiples of
 the order, an `R` that is no point, and flipped bits. All 13,094 valid transfers became final, though most had an `R` of small or mixed order.
+
+## The review of floats and known keys
+
+This too is a model review, by a model that wrote none of [that change](signatures-in-floats.md). We found no way to make it accept a forgery, or to make two processors differ.
+
+| part | why it holds |
+|---|---|
+| The halves of a product | Tight limbs give a product below 2¹⁰² + 2⁷¹, so the high half keeps the exponent of 2¹⁰³. What is rounded off is under 2⁵¹ either way, so with 3 · 2⁵¹ added it lies between 2⁵² and 2⁵³, and is exact. |
+| Rounding modes | That argument holds in all four, though the proof covers only rounding to the nearest. Five low halves take less than 5 · 2⁵¹ from a column, which is given nearly 8 · 2⁵¹. Every float is an integer, so none is subnormal. |
+| Detection | One list names AVX2 and FMA both for asking the processor and for compiling. We had no processor that has only the first. |
+| The changed check of lost bits | It is weaker, but no theorem rests on it. The model subtracts what is lost exactly, so a harmful loss still fails the theorem on the value. |
+| The table of keys | Its `x` is used only if v x² = u for the `y` of the very bytes that are hashed. As v is never zero, only the two true roots pass, and the sign is taken from those bytes and the reduced `x`. So a torn, colliding or stale entry costs only time. |
+| Unreduced and small-order keys | They take the same path whether they are known or not. An `x` of zero passes with either sign, as ZIP-215 says. |
+| Outside the proof | `decode`, `find_x`, `Tight::words`, the table, and the empty block of assembly. A fault in `find_x`, `words` or the table can only refuse. |
+
+The crate's tests pass with and without `TIDEWATER_NO_AVX512=1`. The fuzz target also ran 50,607 random scripts without libFuzzer, 20,705 of them with that switch, and no verdict differed.
+Each script asks every backend whatever the switch says. Four threads shared the table, each in another rounding mode, and three with subnormals flushed to zero.
