@@ -112,6 +112,13 @@ need_test_tools() {
     have strace || apt_install strace
 }
 
+# What clients/python/test needs.
+need_python_client_tools() {
+    test_tools=$PWD/target/test-tools
+    export PATH="$test_tools/bin:$PATH"
+    pip_install 'openapi-python-client==0.29.1' 'mypy==2.5.0' 'cryptography>=40'
+}
+
 # What promises/run needs.
 need_promise_tools() {
     test_tools=$PWD/target/test-tools

@@ -1,6 +1,6 @@
 //! Corrects what `utoipa` cannot be told about the OpenAPI description.
 
-use serde_json::Value;
+use serde_json::{Map, Value, json};
 use utoipa::openapi::OpenApi;
 
 /// An alias such as `Slot` becomes a schema with one of these names, which code generators would make a type of.
@@ -23,8 +23,38 @@ pub(super) fn to_json(description: &OpenApi) -> String {
         }
     }
     visit(&mut root, &mark_unsigned);
+    if let Some(schemas) = root["components"]["schemas"].as_object_mut() {
+        name_variants(schemas);
+    }
     root["paths"]["/v1/transfers/stream"]["post"]["requestBody"]["required"] = false.into();
     root.to_string()
+}
+
+/// Gives each variant of an enum a schema of its own, such as `FinalityOneRound`. Code generators invent names for the unnamed,
+/// and those collide.
+fn name_variants(schemas: &mut Map<String, Value>) {
+    let mut named = Vec::new();
+    for (parent, schema) in schemas.iter_mut() {
+        for variant in schema.get_mut("oneOf").and_then(Value::as_array_mut).into_iter().flatten() {
+            let Some(tag) = tag_of(variant) else { continue };
+            let words = tag.split('_').map(|word| word[..1].to_uppercase() + &word[1..]);
+            let name = parent.clone() + &String::from_iter(words);
+            let reference = json!({ "$ref": format!("#/components/schemas/{name}") });
+            named.push((name, std::mem::replace(variant, reference)));
+        }
+    }
+    for (name, variant) in named {
+        assert!(schemas.insert(name.clone(), variant).is_none(), "two schemas are named {name}");
+    }
+}
+
+/// A variant's name in JSON: the one value of its tag field, or else its one field.
+fn tag_of(variant: &Value) -> Option<&str> {
+    if let Some(parts) = variant["allOf"].as_array() {
+        return parts.iter().find_map(tag_of);
+    }
+    let tag = variant["properties"].as_object()?.values().find_map(|field| field["enum"][0].as_str());
+    tag.or(variant["required"][0].as_str())
 }
 
 /// `int64` would promise a client that no number reaches 2^63.

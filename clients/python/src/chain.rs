@@ -1,0 +1,108 @@
+//! What needs no network: checking proofs against a genesis, and signing.
+
+use std::sync::Arc;
+
+use pyo3::prelude::*;
+use tidewater_chain::{self as chain, AccountKey, BalanceProof, Genesis, Hash, Height, Signature};
+use tidewater_client::{CachingVerifier, message_to_sign};
+
+use crate::errors::{invalid, not_proven};
+use crate::values::{self, Payment, Receipt, Transfer};
+
+/// A chain, from the text of its genesis file. That takes about a millisecond a validator to check, unless `trusted_id` is the
+/// id of a genesis that has passed before.
+#[pyclass(module = "tidewater", frozen)]
+pub(crate) struct Chain {
+    pub(crate) chain: Arc<chain::Chain>,
+    verifier: CachingVerifier,
+}
+
+#[pymethods]
+impl Chain {
+    #[new]
+    #[pyo3(signature = (genesis, *, trusted_id = None))]
+    fn new(py: Python<'_>, genesis: &str, trusted_id: Option<&str>) -> PyResult<Self> {
+        let genesis = Genesis::from_json(without_mark(genesis).as_bytes()).map_err(invalid)?;
+        let open = match trusted_id.map(str::parse::<Hash>).transpose().map_err(invalid)? {
+            None => chain::Chain::new,
+            Some(id) if id == genesis.chain_id() => chain::Chain::reopen,
+            Some(id) => return Err(invalid(format!("this genesis is not that of the chain {id}"))),
+        };
+        let chain = Arc::new(py.detach(|| open(genesis)).map_err(invalid)?);
+        Ok(Self { verifier: CachingVerifier::new(chain.clone()), chain })
+    }
+
+    #[getter]
+    fn id(&self) -> String {
+        self.chain.id().to_string()
+    }
+
+    /// Checks the JSON of a receipt. It is for the caller to see that its payment is the one that it awaits.
+    fn verify(&self, py: Python<'_>, receipt: &str) -> PyResult<Receipt> {
+        let receipt: chain::Receipt = serde_json::from_str(without_mark(receipt))
+            .map_err(|error| not_proven(format!("this is not a receipt: {error}")))?;
+        py.detach(|| receipt.verify(&self.verifier)).map_err(not_proven)?;
+        Ok(Receipt { verified: receipt, chain_id: self.chain.id() })
+    }
+
+    /// Checks the JSON of a balance proof. Gives the amount, and the height of the snapshot, which may be of any age.
+    fn verify_balance(&self, py: Python<'_>, address: &str, proof: &str) -> PyResult<(u64, Height)> {
+        let address = values::address(address)?;
+        let proof: BalanceProof = serde_json::from_str(without_mark(proof))
+            .map_err(|error| not_proven(format!("this is not a balance proof: {error}")))?;
+        Ok((
+            py.detach(|| proof.verify(&address, &self.verifier)).map_err(not_proven)?,
+            proof.snapshot.height(),
+        ))
+    }
+
+    /// The id of the transfer that pays `payment`, whatever its signature.
+    fn id_of(&self, payment: &Payment) -> String {
+        chain::Domain::Transfer.hash(&self.chain.id(), &payment.0).to_string()
+    }
+
+    /// The bytes that the sender of `payment` signs, with plain Ed25519.
+    fn message(&self, payment: &Payment) -> Vec<u8> {
+        message_to_sign(&self.chain.id(), &payment.0)
+    }
+
+    /// Joins `payment` and the signature of its message, if that is right.
+    fn attach(&self, payment: &Payment, signature: &[u8]) -> PyResult<Transfer> {
+        let signature = signature.try_into().map_err(|_| invalid("an Ed25519 signature has 64 bytes"))?;
+        tidewater_client::attach(&self.chain, payment.0, Signature(signature)).map(Transfer).map_err(invalid)
+    }
+}
+
+/// Python's `read_text` keeps the byte-order mark that some editors write.
+fn without_mark(text: &str) -> &str {
+    text.trim_start_matches('\u{feff}')
+}
+
+#[pyclass(module = "tidewater._native", frozen)]
+pub(crate) struct SecretKey(AccountKey);
+
+#[pymethods]
+impl SecretKey {
+    #[new]
+    fn new(seed: &[u8]) -> PyResult<Self> {
+        Ok(Self(AccountKey::from_seed(seed.try_into().map_err(|_| invalid("a seed has 32 bytes"))?)))
+    }
+
+    #[staticmethod]
+    fn address_of(public_key: &[u8]) -> PyResult<String> {
+        let key = public_key.try_into().map_err(|_| invalid("an Ed25519 public key has 32 bytes"))?;
+        Ok(chain::Address(key).to_string())
+    }
+
+    #[getter]
+    fn address(&self) -> String {
+        self.0.address().to_string()
+    }
+
+    fn sign(&self, chain: &Chain, payment: &Payment) -> PyResult<Transfer> {
+        if payment.0.sender != self.0.address() {
+            return Err(invalid("this key is not that of the payment's sender"));
+        }
+        Ok(Transfer(self.0.sign(&chain.chain.id(), payment.0)))
+    }
+}

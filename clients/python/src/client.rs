@@ -1,0 +1,145 @@
+//! The Rust client's calls as asyncio futures. `tidewater/client.py` makes coroutines of them.
+
+use std::sync::{Arc, OnceLock};
+
+use pyo3::exceptions::PyRuntimeError;
+use pyo3::prelude::*;
+use tidewater_api::{Position, Watchlist};
+use tidewater_chain::{Hash, Height, TransferId};
+use tidewater_client::{Client, Error, Watch};
+use tokio::sync::Mutex;
+
+use crate::chain::Chain;
+use crate::errors::{exception, invalid};
+use crate::values::{self, Receipt, Transfer};
+
+type Awaitable<'py> = PyResult<Bound<'py, PyAny>>;
+
+/// Runs `work` on Tokio's threads. To cancel the Python future drops it.
+fn spawn<T>(py: Python<'_>, work: impl Future<Output = PyResult<T>> + Send + 'static) -> Awaitable<'_>
+where
+    T: for<'py> IntoPyObject<'py> + Send + 'static,
+{
+    // A child of `fork` has none of those threads, and would wait for ever.
+    static OWNER: OnceLock<u32> = OnceLock::new();
+    if *OWNER.get_or_init(std::process::id) != std::process::id() {
+        return Err(PyRuntimeError::new_err(
+            "this process was forked after a client had been used; fork first, or use the `spawn` start method",
+        ));
+    }
+    pyo3_async_runtimes::tokio::future_into_py(py, work)
+}
+
+fn failed(error: Error) -> PyErr {
+    exception(error, None)
+}
+
+#[pyclass(module = "tidewater._native", frozen)]
+pub(crate) struct Connection(Client);
+
+#[pymethods]
+impl Connection {
+    #[new]
+    fn new(chain: &Chain, urls: Vec<String>, till: bool) -> PyResult<Self> {
+        if urls.is_empty() {
+            return Err(invalid("a client needs the URL of at least one node"));
+        }
+        let nodes = urls.iter().map(|url| url.parse().map_err(invalid)).collect::<PyResult<_>>()?;
+        let client = Client::new(chain.chain.clone(), nodes);
+        Ok(Self(if till { client.at_till() } else { client }))
+    }
+
+    fn height<'py>(&self, py: Python<'py>) -> Awaitable<'py> {
+        let client = self.0.clone();
+        spawn(py, async move { client.height().await.map_err(failed) })
+    }
+
+    fn expiry<'py>(&self, py: Python<'py>) -> Awaitable<'py> {
+        let client = self.0.clone();
+        spawn(py, async move { client.expiry().await.map_err(failed) })
+    }
+
+    fn submit<'py>(&self, py: Python<'py>, transfer: &Transfer) -> Awaitable<'py> {
+        let (client, transfer) = (self.0.clone(), transfer.0);
+        spawn(py, async move {
+            let declined = OnceLock::new();
+            let outcome = client.submit_noting(&transfer, |code| _ = declined.set(code)).await;
+            let verified = outcome.map_err(|error| exception(error, declined.get().copied()))?;
+            Ok(Receipt { verified, chain_id: client.chain().id() })
+        })
+    }
+
+    /// Each outcome is a receipt or an exception.
+    fn submit_batch<'py>(&self, py: Python<'py>, transfers: Vec<PyRef<'py, Transfer>>) -> Awaitable<'py> {
+        let (client, transfers) = (self.0.clone(), Vec::from_iter(transfers.iter().map(|it| it.0)));
+        spawn(py, async move {
+            let chain_id = client.chain().id();
+            let convert = |outcome| match outcome {
+                Ok(verified) => Outcome::Paid(Receipt { verified, chain_id }),
+                Err(error) => Outcome::Failed(failed(error)),
+            };
+            Ok(Vec::from_iter(client.submit_batch(&transfers).await.into_iter().map(convert)))
+        })
+    }
+
+    fn receipt<'py>(&self, py: Python<'py>, id: &str, expires: Option<Height>) -> Awaitable<'py> {
+        let (client, id) = (self.0.clone(), id.parse::<TransferId>().map_err(invalid)?);
+        spawn(py, async move {
+            let found = client.receipt(&id, expires).await.map_err(failed)?;
+            Ok(found.map(|verified| Receipt { verified, chain_id: client.chain().id() }))
+        })
+    }
+
+    fn balance<'py>(&self, py: Python<'py>, address: &str) -> Awaitable<'py> {
+        let (client, address) = (self.0.clone(), values::address(address)?);
+        spawn(
+            py,
+            async move { client.balance(&address).await.map(|it| (it.balance, it.height)).map_err(failed) },
+        )
+    }
+
+    fn proven_balance<'py>(&self, py: Python<'py>, address: &str) -> Awaitable<'py> {
+        let (client, address) = (self.0.clone(), values::address(address)?);
+        spawn(py, async move {
+            let (amount, proof) = client.proven_balance(&address).await.map_err(failed)?;
+            Ok((amount, proof.snapshot.height(), serde_json::to_string(&proof).expect("a proof is JSON")))
+        })
+    }
+
+    fn watch(&self, py: Python<'_>, addresses: Vec<String>, start: &str) -> PyResult<Pages> {
+        let start: Position =
+            start.parse().map_err(|_| invalid("a watch starts at a height, or at the `next` of a page"))?;
+        let parse = |text: &String| text.parse().map_err(|error| invalid(format!("{text:?}: {error}")));
+        let list = py.detach(|| {
+            Watchlist::new(addresses.iter().map(parse).collect::<PyResult<_>>()?).map_err(invalid)
+        })?;
+        let watch = self.0.watch(Arc::new(list), start);
+        Ok(Pages { watch: Arc::new(Mutex::new(watch)), chain_id: self.0.chain().id() })
+    }
+}
+
+#[derive(IntoPyObject)]
+#[allow(clippy::large_enum_variant, reason = "nearly all are receipts")]
+enum Outcome {
+    Paid(Receipt),
+    Failed(PyErr),
+}
+
+#[pyclass(module = "tidewater._native", frozen)]
+pub(crate) struct Pages {
+    watch: Arc<Mutex<Watch>>,
+    chain_id: Hash,
+}
+
+#[pymethods]
+impl Pages {
+    /// A page is lost if its future is cancelled just as it comes.
+    fn next<'py>(&self, py: Python<'py>) -> Awaitable<'py> {
+        let (watch, chain_id) = (self.watch.clone(), self.chain_id);
+        spawn(py, async move {
+            let page = watch.lock().await.next().await.map_err(failed)?;
+            let receipts = Vec::from_iter(page.receipts().map(|verified| Receipt { verified, chain_id }));
+            Ok((receipts, page.next.to_string(), page.more))
+        })
+    }
+}

@@ -1,0 +1,22 @@
+//! `tidewater._native`: the Rust client and the chain's checks, for Python. `tidewater/_native.pyi` gives its types.
+#![cfg(feature = "module")]
+
+mod chain;
+mod client;
+mod errors;
+mod values;
+
+#[pyo3::pymodule]
+mod _native {
+    #[pymodule_export]
+    use crate::chain::{Chain, SecretKey};
+    #[pymodule_export]
+    use crate::client::{Connection, Pages};
+    #[pymodule_export]
+    use crate::values::{Payment, Receipt, Transfer};
+
+    #[pymodule_export]
+    const BATCH_TRANSFERS: usize = tidewater_client::BATCH_TRANSFERS;
+    #[pymodule_export]
+    const BATCHES_IN_FLIGHT: usize = tidewater_client::BATCHES_IN_FLIGHT;
+}

@@ -1,0 +1,150 @@
+//! Payments, transfers and receipts, which Python can read and cannot change.
+
+use pyo3::prelude::*;
+use tidewater_chain::{self as chain, Address, Hash, Height, UnixMs};
+use tidewater_client::{parse_reference, reference_text};
+
+use crate::errors::invalid;
+
+pub(crate) fn address(text: &str) -> PyResult<Address> {
+    text.parse().map_err(invalid)
+}
+
+/// What a sender signs.
+#[pyclass(module = "tidewater", frozen, eq)]
+#[derive(PartialEq)]
+pub(crate) struct Payment(pub(crate) chain::Payment);
+
+#[pymethods]
+impl Payment {
+    #[new]
+    #[pyo3(signature = (*, sender, receiver, amount, reference, expires))]
+    fn new(sender: &str, receiver: &str, amount: i128, reference: &str, expires: Height) -> PyResult<Self> {
+        Ok(Self(chain::Payment {
+            sender: address(sender)?,
+            receiver: address(receiver)?,
+            amount: amount.try_into().map_err(|_| invalid("an amount cannot be negative, or reach 2^64"))?,
+            reference: parse_reference(reference).map_err(invalid)?,
+            expires,
+        }))
+    }
+
+    #[getter]
+    fn sender(&self) -> String {
+        self.0.sender.to_string()
+    }
+
+    #[getter]
+    fn receiver(&self) -> String {
+        self.0.receiver.to_string()
+    }
+
+    #[getter]
+    fn amount(&self) -> u64 {
+        self.0.amount
+    }
+
+    #[getter]
+    fn reference(&self) -> String {
+        reference_text(&self.0.reference)
+    }
+
+    #[getter]
+    fn expires(&self) -> Height {
+        self.0.expires
+    }
+
+    fn __repr__(&self) -> String {
+        let chain::Payment { sender, receiver, amount, expires, .. } = self.0;
+        let reference = self.reference();
+        format!(
+            "Payment(sender=\"{sender}\", receiver=\"{receiver}\", amount={amount}, reference={reference:?}, \
+             expires={expires})"
+        )
+    }
+}
+
+/// A payment and a signature. It proves nothing: only a receipt does.
+#[pyclass(module = "tidewater", frozen, eq)]
+#[derive(PartialEq)]
+pub(crate) struct Transfer(pub(crate) chain::Transfer);
+
+#[pymethods]
+impl Transfer {
+    /// Reads what `to_json` or `tidewater sign` wrote.
+    #[staticmethod]
+    fn from_json(text: &str) -> PyResult<Self> {
+        serde_json::from_str(text)
+            .map(Self)
+            .map_err(|error| invalid(format!("this is not a transfer: {error}")))
+    }
+
+    /// The transfer as the API takes it. Save this before you submit.
+    fn to_json(&self) -> String {
+        serde_json::to_string(&self.0).expect("a transfer is JSON")
+    }
+
+    #[getter]
+    fn payment(&self) -> Payment {
+        Payment(self.0.payment)
+    }
+
+    fn __bytes__(&self) -> Vec<u8> {
+        self.0.to_bytes().into()
+    }
+
+    fn __repr__(&self) -> String {
+        format!("<Transfer of {}>", self.payment().__repr__())
+    }
+}
+
+/// Proves that a transfer has taken effect for good. Every instance has been verified.
+#[pyclass(module = "tidewater", frozen)]
+pub(crate) struct Receipt {
+    pub(crate) verified: chain::Receipt,
+    pub(crate) chain_id: Hash,
+}
+
+#[pymethods]
+impl Receipt {
+    /// The receipt as `Chain.verify` and `tidewater verify` take it.
+    fn to_json(&self) -> String {
+        serde_json::to_string(&self.verified).expect("a receipt is JSON")
+    }
+
+    #[getter]
+    fn id(&self) -> String {
+        self.verified.transfer.id(&self.chain_id).to_string()
+    }
+
+    #[getter]
+    fn transfer(&self) -> Transfer {
+        Transfer(self.verified.transfer)
+    }
+
+    #[getter]
+    fn payment(&self) -> Payment {
+        Payment(self.verified.transfer.payment)
+    }
+
+    #[getter]
+    fn height(&self) -> Height {
+        self.verified.block.header.height
+    }
+
+    #[getter]
+    fn index(&self) -> u32 {
+        self.verified.index
+    }
+
+    /// The earliest and the latest time of its block, in milliseconds since 1970. They differ only while the chain's time is in
+    /// doubt.
+    #[getter]
+    fn time_bounds_ms(&self) -> (UnixMs, UnixMs) {
+        self.verified.block.header.time.bounds().into_inner()
+    }
+
+    fn __repr__(&self) -> String {
+        format!("<Receipt at height {} of {}>", self.height(), self.payment().__repr__())
+    }
+}

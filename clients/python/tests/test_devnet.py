@@ -1,0 +1,182 @@
+"""The client against a running chain."""
+
+import asyncio
+import itertools
+import os
+import re
+import signal
+import subprocess
+import sys
+import unittest
+from pathlib import Path
+
+from cryptography.hazmat.primitives.asymmetric.ed25519 import Ed25519PrivateKey
+from tidewater import (
+    Chain,
+    Client,
+    Expired,
+    Invalid,
+    Key,
+    Order,
+    Receipt,
+    Unanswered,
+    Undecided,
+    address_of,
+)
+
+from scratch_devnet import PROGRAM, PROJECT, devnet, wait_until_healthy
+
+STARTED = {}
+
+
+def setUpModule():
+    STARTED.update(unittest.enterModuleContext(devnet()))
+    for api in [*STARTED["apis"], STARTED["follower"]["api"]]:
+        wait_until_healthy(api)
+
+
+def new_key():
+    return Key(os.urandom(32))
+
+
+class Remote:
+    def __init__(self, key):
+        self.key, self.address = key, address_of(key.public_key().public_bytes_raw())
+
+    async def sign(self, message):
+        await asyncio.sleep(0.01)
+        return self.key.sign(message)
+
+
+class Devnet(unittest.IsolatedAsyncioTestCase):
+    def setUp(self):
+        self.folder = Path(STARTED["dir"])
+        self.chain = Chain((self.folder / "genesis.json").read_text())
+        self.client = Client(self.chain, STARTED["apis"])
+        self.alice, self.shop = Key.from_file(self.folder / "alice.key"), new_key()
+
+    async def pay(self, receiver, amount, reference=None):
+        return await self.client.submit(await self.client.sign(self.alice, Order(receiver, amount, reference)))
+
+    async def test_a_transfer_that_is_submitted_twice_pays_once(self):
+        receipt = await self.pay(self.shop.address, 250, "INV-7")
+        self.assertEqual((await self.client.submit(receipt.transfer)).id, receipt.id)
+        self.assertEqual((await self.client.receipt(receipt.id)).payment.reference, "INV-7")
+        self.assertIsNone(await self.client.receipt("0" * 64))
+        balance = await self.client.balance(self.shop.address)
+        self.assertEqual(balance.amount, 250)
+        self.assertGreaterEqual(balance.height, receipt.height)
+        (self.folder / "paid.json").write_text(receipt.to_json())
+        await asyncio.to_thread(subprocess.check_output, [PROGRAM, "verify", "paid.json"], cwd=self.folder)
+
+    async def test_an_async_signer_pays_and_a_wrong_one_is_caught(self):
+        remote = Remote(Ed25519PrivateKey.generate())
+        await self.pay(remote.address, 500)
+        receipt = await self.client.submit(await self.client.sign(remote, Order(self.shop.address, 500)))
+        self.assertEqual(receipt.payment.sender, remote.address)
+        remote.key = Ed25519PrivateKey.generate()
+        with self.assertRaisesRegex(Invalid, "not the sender's signature"):
+            await self.client.sign(remote, Order(self.shop.address, 500))
+
+    async def test_a_refusal_is_undecided_until_its_expiry_is_proven(self):
+        unfunded = Order(self.alice.address, 500)
+        with self.assertRaises(Undecided) as caught:
+            await self.client.submit(await self.client.sign(self.shop, unfunded))
+        self.assertIn("insufficient_funds", caught.exception.codes)
+        till = Client(self.chain, STARTED["apis"], till=True)
+        with self.assertRaises(Expired) as caught:
+            await till.submit(await till.sign(self.shop, unfunded))
+        self.assertEqual(caught.exception.codes, {"insufficient_funds"})
+
+    async def test_each_of_a_stream_has_its_outcome_before_the_source_fails(self):
+        def orders():
+            yield from (Order(self.shop.address, 100, str(line)) for line in range(5000))
+            yield Order(self.shop.address, 0, "zero")
+            raise LookupError
+
+        outcomes = []
+        with self.assertRaises(LookupError):
+            async for transfer, outcome in self.client.submit_many(self.client.sign_many(self.alice, orders())):
+                outcomes.append((transfer.payment.reference, type(outcome)))
+                self.assertTrue(isinstance(outcome, Invalid) or outcome.transfer == transfer)
+        self.assertEqual(len(outcomes), 5001)
+        self.assertEqual(set(outcomes), {(str(line), Receipt) for line in range(5000)} | {("zero", Invalid)})
+        self.assertEqual((await self.client.balance(self.shop.address)).amount, 500_000)
+
+    async def test_an_endless_stream_is_read_only_as_there_is_room(self):
+        invalid, read = await self.client.sign(self.alice, Order(self.shop.address, 0)), itertools.count()
+        outcomes = self.client.submit_many(invalid for _ in read)
+        await anext(outcomes)
+        await asyncio.sleep(0.5)
+        await outcomes.aclose()
+        self.assertLess(next(read), 50_000)
+
+    async def test_a_watch_loses_nothing_to_timeouts_and_resumes_from_its_cursor(self):
+        shops, follower = [new_key().address for _ in range(1000)], Client(self.chain, STARTED["follower"]["api"])
+        watch, seen = follower.watch(shops, await self.client.height()), []
+        paid = await asyncio.gather(*(self.pay(shop, 100) for shop in shops[:20]))
+        async with asyncio.timeout(60):
+            while len(seen) < len(paid):
+                # Cancels the wait at about the time that a page takes to come.
+                reading = asyncio.ensure_future(anext(watch))
+                await asyncio.sleep(0.0002)
+                if not reading.cancel():
+                    seen += reading.result().receipts
+                    cursor = reading.result().next
+                await asyncio.wait([reading])
+            self.assertCountEqual([it.id for it in seen], [it.id for it in paid])
+            later = await self.pay(shops[-1], 100)
+            async for page in follower.watch(shops, cursor):
+                if page.receipts:
+                    break
+        self.assertEqual([it.id for it in page.receipts], [later.id])
+
+    async def test_a_watch_at_a_validator_says_why_and_can_be_asked_again(self):
+        watch = self.client.watch(self.shop.address, 1)
+        for _ in range(2):
+            with self.assertRaisesRegex(Unanswered, "follow"):
+                await anext(watch)
+
+    async def test_a_silent_validator_costs_only_time(self):
+        os.kill(STARTED["pids"][0], signal.SIGSTOP)
+        try:
+            await self.pay(self.shop.address, 100)
+            self.assertEqual((await self.client.balance(self.shop.address)).amount, 100)
+        finally:
+            os.kill(STARTED["pids"][0], signal.SIGCONT)
+        await asyncio.to_thread(wait_until_healthy, STARTED["apis"][0])
+
+    def run_script(self, script):
+        """Beside a folder `devnet`, with this chain's ports in place of the guide's."""
+        work = self.folder / self.id()
+        work.mkdir()
+        (work / "devnet").symlink_to(self.folder)
+        apis = [*STARTED["apis"], STARTED["follower"]["api"]]
+        script = re.sub(r"http://127\.0\.0\.1:870(\d)", lambda it: apis[int(it[1])], script)
+        done = subprocess.run(
+            [sys.executable, "-c", script], cwd=work, capture_output=True, text=True, timeout=90, check=False
+        )
+        self.assertEqual((done.returncode, done.stderr), (0, ""))
+        return done.stdout
+
+    def test_the_guides_program_runs(self):
+        blocks = re.findall(r"```python\n(.*?)```", (PROJECT / "docs/guide/python.md").read_text(), re.DOTALL)
+        self.assertRegex(
+            self.run_script("\n".join(blocks)), r"(?s)final at height.*paid 100 of 100.*received 250 for INV-6"
+        )
+
+    def test_a_forked_child_gets_an_error_and_does_not_hang(self):
+        script = """
+import asyncio, os, tidewater
+client = tidewater.Client(tidewater.Chain(open("devnet/genesis.json").read()), "http://127.0.0.1:8701")
+asyncio.run(client.height())
+if os.fork():
+    os.wait()
+else:
+    try:
+        asyncio.run(client.height())
+    except RuntimeError as error:
+        print(error, flush=True)
+    os._exit(0)
+"""
+        self.assertIn("forked", self.run_script("import warnings; warnings.simplefilter('ignore')" + script))

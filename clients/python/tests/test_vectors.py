@@ -1,0 +1,118 @@
+"""Holds the client to docs/vectors.json, and to what it says of bad input. None of this needs a chain."""
+
+import json
+import os
+import tempfile
+import unittest
+from pathlib import Path
+
+from tidewater import (
+    Chain,
+    Client,
+    Invalid,
+    Key,
+    NotProven,
+    Payment,
+    Transfer,
+    address_of,
+)
+
+VECTORS = json.loads((Path(__file__).parents[3] / "docs/vectors.json").read_text())
+GENESIS = json.dumps(VECTORS["genesis"])
+SEED, ADDRESS = VECTORS["keys"]["account_seed"], VECTORS["keys"]["address"]
+
+
+def payment(**changes):
+    fields = {"sender": ADDRESS, "receiver": ADDRESS, "amount": 1, "reference": "INV-7", "expires": 9}
+    return Payment(**fields | changes)
+
+
+class Vectors(unittest.TestCase):
+    chain = Chain(GENESIS)
+
+    def test_the_genesis_gives_the_chain_id(self):
+        self.assertEqual(self.chain.id, VECTORS["chain_id"])
+        self.assertEqual(Chain("\ufeff" + GENESIS, trusted_id=self.chain.id).id, self.chain.id)
+
+    def test_an_invalid_genesis_is_refused_even_beside_a_trusted_id(self):
+        for case in VECTORS["invalid_genesis"]:
+            for trusted_id in [None, self.chain.id]:
+                with self.subTest(case["name"]), self.assertRaises(Invalid):
+                    Chain(json.dumps(case["genesis"]), trusted_id=trusted_id)
+
+    def test_addresses(self):
+        for case in VECTORS["addresses"]:
+            with self.subTest(case["name"]):
+                if case["valid"]:
+                    self.assertEqual(payment(receiver=case["text"]).receiver, address_of(bytes.fromhex(case["key"])))
+                    self.assertEqual(payment(receiver=case["text"]).receiver, case["text"].lower())
+                else:
+                    with self.assertRaises(Invalid) as caught:
+                        payment(receiver=case["text"])
+                    self.assertEqual(str(caught.exception), case["words"])
+
+    def test_transfers(self):
+        for case in VECTORS["transfers"]:
+            with self.subTest(case["name"]):
+                transfer = Transfer.from_json(json.dumps(case["transfer"]))
+                self.assertEqual(json.loads(transfer.to_json()), case["transfer"])
+                self.assertEqual(bytes(transfer).hex(), case["bytes"])
+                self.assertEqual(self.chain.id_of(transfer.payment), case["id"])
+                self.assertEqual(self.chain.message(transfer.payment).hex(), case["message"])
+                signed = transfer.payment, bytes.fromhex(case["transfer"]["signature"])
+                if case["valid"]:
+                    self.assertEqual(self.chain.attach(*signed), transfer)
+                else:
+                    self.assertRaises(Invalid, self.chain.attach, *signed)
+
+    def test_a_key_signs_as_the_vectors_do(self):
+        case, key = VECTORS["transfers"][0], Key(bytes.fromhex(SEED))
+        fields = case["transfer"]["payment"]
+        transfer = key.sign_payment(self.chain, Payment(**fields | {"amount": int(fields["amount"])}))
+        self.assertEqual(bytes(transfer).hex(), case["bytes"])
+        self.assertRaises(Invalid, Key(bytes(32)).sign_payment, self.chain, transfer.payment)
+
+    def test_receipts(self):
+        for case in VECTORS["receipts"]:
+            with self.subTest(case["name"]):
+                given = case["input"]
+                if case["valid"]:
+                    receipt = self.chain.verify(json.dumps(given))
+                    self.assertEqual(json.loads(receipt.to_json()), given)
+                    self.assertEqual(receipt.payment.amount, int(given["transfer"]["payment"]["amount"]))
+                    self.assertEqual(
+                        (receipt.height, receipt.index), (given["block"]["header"]["height"], given["index"])
+                    )
+                else:
+                    self.assertRaises(NotProven, self.chain.verify, json.dumps(given))
+
+    def test_balance_proofs(self):
+        for case in VECTORS["balances"]:
+            with self.subTest(case["name"]):
+                given = case["input"]["address"], json.dumps(case["input"]["proof"])
+                if case["valid"]:
+                    self.assertEqual(self.chain.verify_balance(*given)[0], int(case["result"]))
+                else:
+                    self.assertRaises(NotProven, self.chain.verify_balance, *given)
+
+    def test_bad_arguments_are_refused(self):
+        self.assertEqual(payment(amount=2**64 - 1).amount, 2**64 - 1)
+        self.assertRaises(TypeError, payment, amount=12.5)
+        for change in [{"amount": -1}, {"amount": 2**64}, {"reference": "seventeen letters"}]:
+            self.assertRaises(Invalid, payment, **change)
+        self.assertRaises(NotProven, self.chain.verify, "{}")
+        self.assertRaises(Invalid, Client, self.chain, [])
+        client = Client(self.chain, "127.0.0.1:1")
+        for addresses, start in [([], 1), (["tide1"], 1), (ADDRESS, "yesterday")]:
+            self.assertRaises(Invalid, client.watch, addresses, start)
+
+    def test_a_key_file_is_read_as_editors_save_it_and_only_if_private(self):
+        with tempfile.NamedTemporaryFile() as file:
+            path = Path(file.name)
+            for text in [SEED, f"\ufeff{SEED.upper()}\r\n"]:
+                path.write_text(text)
+                self.assertEqual(Key.from_file(path).address, ADDRESS)
+            os.chmod(path, 0o644)
+            self.assertRaisesRegex(Invalid, "chmod 600", Key.from_file, path)
+            path.write_text(SEED[1:])
+            self.assertRaisesRegex(Invalid, "not a key file", Key.from_file, path)

@@ -1,0 +1,29 @@
+"""Pays on a Tidewater chain, and checks every answer against its genesis."""
+
+from ._native import Chain, Payment, Receipt, Transfer
+from .client import Balance, Client, Order, ProvenBalance
+from .errors import Error, Expired, Invalid, NotProven, Unanswered, Undecided
+from .keys import Key, Signer, address_of
+from .watch import Page, Watch
+
+__all__ = [
+    "Balance",
+    "Chain",
+    "Client",
+    "Error",
+    "Expired",
+    "Invalid",
+    "Key",
+    "NotProven",
+    "Order",
+    "Page",
+    "Payment",
+    "ProvenBalance",
+    "Receipt",
+    "Signer",
+    "Transfer",
+    "Unanswered",
+    "Undecided",
+    "Watch",
+    "address_of",
+]

@@ -1,0 +1,120 @@
+"""Talks to a chain through nodes that it does not trust."""
+
+import secrets
+import time
+from collections.abc import AsyncGenerator, AsyncIterable, Iterable
+from dataclasses import dataclass
+
+from . import batches
+from ._native import Chain, Connection, Payment, Receipt, Transfer
+from .errors import Error
+from .keys import Key, Signer
+from .watch import Watch
+
+# For so long `sign_many` goes on with one answer of `expiry`.
+_EXPIRY_REUSE_SECONDS = 1.0
+
+
+@dataclass(frozen=True)
+class Order:
+    """What to pay. `reference` is text of up to 16 bytes, a UUID or 32 hex digits, and is random by default."""
+
+    receiver: str
+    amount: int
+    reference: str | None = None
+
+
+@dataclass(frozen=True)
+class Balance:
+    """What an account held after the block at `height`."""
+
+    amount: int
+    height: int
+
+
+@dataclass(frozen=True)
+class ProvenBalance(Balance):
+    """The same, with the JSON that `Chain.verify_balance` takes."""
+
+    proof: str
+
+
+class Client:
+    """Asks `urls`, the nearest first. A node that is dead, slow or lying costs time, and the client turns to the next.
+
+    With `till`, a transfer lives for about five seconds, and `submit` sees a refusal through to a receipt or `Expired`.
+    """
+
+    def __init__(self, chain: Chain, urls: str | Iterable[str], *, till: bool = False) -> None:
+        self.chain = chain
+        self._connection = Connection(chain, _listed(urls), till)
+
+    async def expiry(self) -> int:
+        """The last height that `sign` would now give a transfer: about a minute ahead."""
+        return await self._connection.expiry()
+
+    async def sign(self, signer: Key | Signer, order: Order, *, expires: int | None = None) -> Transfer:
+        """Signs, and sends nothing. To sign an order twice can pay it twice, whatever its reference."""
+        payment = Payment(
+            sender=signer.address,
+            receiver=order.receiver,
+            amount=order.amount,
+            reference=secrets.token_hex(16) if order.reference is None else order.reference,
+            expires=await self.expiry() if expires is None else expires,
+        )
+        if isinstance(signer, Key):
+            return signer.sign_payment(self.chain, payment)
+        return self.chain.attach(payment, await signer.sign(self.chain.message(payment)))
+
+    async def sign_many(
+        self, signer: Key | Signer, orders: Iterable[Order] | AsyncIterable[Order]
+    ) -> AsyncGenerator[Transfer, None]:
+        """Signs each order when it is asked for, so that none expires while it waits for `submit_many`."""
+        expires, asked = None, 0.0
+        async for order in batches.each(orders):
+            if expires is None or time.monotonic() - asked > _EXPIRY_REUSE_SECONDS:
+                expires, asked = await self.expiry(), time.monotonic()
+            yield await self.sign(signer, order, expires=expires)
+
+    async def submit(self, transfer: Transfer) -> Receipt:
+        """Waits for a verified receipt, or raises `Expired`, `Undecided` or `Invalid`. It is always safe to repeat.
+
+        If you cancel it, the transfer may still take effect.
+        """
+        return await self._connection.submit(transfer)
+
+    def submit_many(
+        self, transfers: Iterable[Transfer] | AsyncIterable[Transfer]
+    ) -> AsyncGenerator[tuple[Transfer, Receipt | Error], None]:
+        """Yields each transfer with what `submit` would return or raise, in no fixed order.
+
+        It reads `transfers` only as there is room. Equal payments are one transfer, and get the same outcome.
+        """
+        return batches.submit_many(self._connection, transfers)
+
+    async def receipt(self, transfer_id: str, expires: int | None = None) -> Receipt | None:
+        """Looks a transfer up. An old one is found only with its `expires`. `None` proves nothing."""
+        return await self._connection.receipt(transfer_id, expires)
+
+    async def height(self) -> int:
+        """A height that the chain is proven to have reached."""
+        return await self._connection.height()
+
+    async def balance(self, address: str) -> Balance:
+        """On one node's word. Unless that lies, it reflects every transfer that was final before the call."""
+        return Balance(*await self._connection.balance(address))
+
+    async def proven_balance(self, address: str) -> ProvenBalance:
+        """From a certified snapshot. If the balance has changed since the last, this waits for the next: about a minute."""
+        return ProvenBalance(*await self._connection.proven_balance(address))
+
+    def watch(self, addresses: str | Iterable[str], start: int | str) -> Watch:
+        """The payments to or from up to a million addresses, from a height or a page's `next` on. Only followers answer.
+
+        Each is verified. That none is left out is the follower's word, so ask your own.
+        """
+        return Watch(self._connection.watch(_listed(addresses), str(start)))
+
+
+def _listed(texts: str | Iterable[str]) -> list[str]:
+    return [texts] if isinstance(texts, str) else list(texts)
