@@ -1,6 +1,7 @@
 // Prints the table of calls in BENCHMARKS.md for a genesis of so many validators, in milliseconds, as median (worst).
 //
 //     cargo build --release -p tidewater-cli -p tidewater-client --bins --examples
+//     pip install ./clients/python
 //     node dist/bench/calls.js VALIDATORS [offline]
 //
 // The live calls go to one validator that holds 99% of the stake. It needs ports 8700, 8701 and 8600, and /run/tidewater.
@@ -20,7 +21,7 @@ import * as timed from "./timed.js";
 const [validators = "16", only] = process.argv.slice(2);
 const [RELEASE, API] = [join(PACKAGE, "../../target/release"), "http://127.0.0.1:8700"];
 const FOLLOWER = "http://127.0.0.1:8701";
-const INTERFACES = ["`tidewater`", "Rust", "Node.js", "Chromium"] as const;
+const INTERFACES = ["`tidewater`", "Rust", "Python", "Node.js", "Chromium"] as const;
 const folder = mkdtempSync(join(tmpdir(), "tidewater-calls-"));
 const cleanUps: (() => unknown)[] = [() => rmSync(folder, { recursive: true })];
 const context = { after: (step: () => unknown) => cleanUps.unshift(step) } as unknown as TestContext;
