@@ -205,6 +205,7 @@ A page called *attacked* tells of an attempt to break a design, and is listed af
 - [What a JavaScript caller can pass](typescript-arguments.md): a rounded amount, and its siblings
 - [The TypeScript client's statements, and its till's wait](typescript-connections.md): polling, to spare a browser's six connections
 - [Paying a file exactly once](bulk-payout.md): a journal of whole files, and proofs of expiry in bulk
+- [The Python client](python.md): a binding, in a crate that is empty by default
 - [Watching many addresses, and finding one payment](watching.md): sets named by their hash, and dates that leap back
 - [Checking a receipt among 1,200](checking-receipts.md): what is remembered, JavaScript's square roots, and a till that is short of processor
 - [A proven no within ten seconds](till.md): a short proof that a transfer is absent, and the till

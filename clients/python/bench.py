@@ -1,6 +1,6 @@
 """The Python client's rows of the table of calls in BENCHMARKS.md. `clients/typescript/bench/calls.ts` runs this.
 
-It takes the files that `crates/client/examples/calls.rs` does: `bench.py offline`, or `bench.py live URL`.
+It takes the arguments and the files that `crates/client/examples/calls.rs` does.
 """
 
 import asyncio
@@ -49,8 +49,22 @@ async def live(url: str) -> None:
                     raise outcome
 
 
+async def watch(url: str, start: str) -> None:
+    client = Client(Chain(Path("live/genesis.json").read_text()), url)
+    addresses, seen = Path("live/watched.txt").read_text().split(), 0
+    with timed("watch"):
+        async for page in client.watch(addresses, start):
+            if (seen := seen + len(page.receipts)) >= len(addresses):
+                break
+
+
 if __name__ == "__main__":
-    if sys.argv[1] == "offline":
-        offline()
-    else:
-        asyncio.run(live(sys.argv[2]))
+    match sys.argv[1:]:
+        case ["offline", _]:
+            offline()
+        case ["live", url]:
+            asyncio.run(live(url))
+        case ["watch", url, start]:
+            asyncio.run(watch(url, start))
+        case _:
+            sys.exit("usage: bench.py offline VALIDATORS | bench.py live URL | bench.py watch URL FROM")

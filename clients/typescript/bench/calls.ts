@@ -55,14 +55,12 @@ function timeProgram(call: string, runs: number, line: (run: number) => string, 
   }
 }
 
-function timeRust(line: string, name?: string): void {
-  const rows = run("examples/calls", line)
-    .split("\n")
-    .map((row) => row.split("\t"));
-  note(
-    "Rust",
-    rows.map(([call, ms]) => [name ?? call!, Number(ms)]),
-  );
+function timeRustAndPython(line: string, name?: string): void {
+  const timings = (printed: string) =>
+    Array.from(printed.matchAll(/(.+)\t(.+)/g), ([, call, ms]): timed.Timing => [name ?? call!, Number(ms)]);
+  note("Rust", timings(run("examples/calls", line)));
+  const script = [join(PACKAGE, "../python/bench.py"), ...line.split(" ")];
+  note("Python", timings(execFileSync("python3", ["-P", ...script], { cwd: folder, encoding: "utf8" })));
 }
 
 async function timeTypeScript(name: keyof typeof timed, ...given: unknown[]): Promise<void> {
@@ -75,7 +73,7 @@ async function timeTypeScript(name: keyof typeof timed, ...given: unknown[]): Pr
 }
 
 async function offline(): Promise<void> {
-  timeRust(`offline ${validators}`);
+  timeRustAndPython(`offline ${validators}`);
   const [genesis, receipts] = [JSON.parse(read("genesis.json")), JSON.parse(read("receipts.json"))];
   write("receipt.json", JSON.stringify(receipts[0][0]));
   timeProgram("check the genesis", 1, () => "verify receipt.json");
@@ -122,7 +120,7 @@ async function listed(chainId: string, payer: string, receivers: string[]): Prom
       if (seen < count) throw new Error("tidewater watch has ended");
       note("`tidewater`", [[call, performance.now() - began]]);
       watcher.kill();
-      timeRust(`watch ${FOLLOWER} ${from}`, call);
+      timeRustAndPython(`watch ${FOLLOWER} ${from}`, call);
     }
     await timeTypeScript("watch", JSON.parse(read("live/genesis.json")), chainId, FOLLOWER, watched, from, count);
   }
@@ -168,7 +166,7 @@ async function live(): Promise<void> {
     );
   }
   await listed(chain_id, new Account(key).address, receivers);
-  timeRust(`live ${API}`);
+  timeRustAndPython(`live ${API}`);
   await timeTypeScript("live", JSON.parse(read("live/genesis.json")), chain_id, API, key, receivers[0]);
 }
 
