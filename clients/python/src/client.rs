@@ -1,34 +1,17 @@
-//! The Rust client's calls as asyncio futures. `tidewater/client.py` makes coroutines of them.
+//! The Rust client's calls for Python. `tidewater/client.py` makes coroutines of them.
 
 use std::sync::{Arc, OnceLock};
 
-use pyo3::exceptions::PyRuntimeError;
 use pyo3::prelude::*;
 use tidewater_api::{Position, Watchlist};
 use tidewater_chain::{Hash, Height, TransferId};
 use tidewater_client::{Client, Error, Watch};
 use tokio::sync::Mutex;
 
+use crate::calls::Call;
 use crate::chain::Chain;
 use crate::errors::{exception, invalid};
 use crate::values::{self, Receipt, Transfer};
-
-type Awaitable<'py> = PyResult<Bound<'py, PyAny>>;
-
-/// Runs `work` on Tokio's threads. To cancel the Python future drops it.
-fn spawn<T>(py: Python<'_>, work: impl Future<Output = PyResult<T>> + Send + 'static) -> Awaitable<'_>
-where
-    T: for<'py> IntoPyObject<'py> + Send + 'static,
-{
-    // A child of `fork` has none of those threads, and would wait for ever.
-    static OWNER: OnceLock<u32> = OnceLock::new();
-    if *OWNER.get_or_init(std::process::id) != std::process::id() {
-        return Err(PyRuntimeError::new_err(
-            "this process was forked after a client had been used; fork first, or use the `spawn` start method",
-        ));
-    }
-    pyo3_async_runtimes::tokio::future_into_py(py, work)
-}
 
 fn failed(error: Error) -> PyErr {
     exception(error, None)
@@ -49,19 +32,19 @@ impl Connection {
         Ok(Self(if till { client.at_till() } else { client }))
     }
 
-    fn height<'py>(&self, py: Python<'py>) -> Awaitable<'py> {
+    fn height(&self) -> Call {
         let client = self.0.clone();
-        spawn(py, async move { client.height().await.map_err(failed) })
+        Call::new(async move { client.height().await.map_err(failed) })
     }
 
-    fn expiry<'py>(&self, py: Python<'py>) -> Awaitable<'py> {
+    fn expiry(&self) -> Call {
         let client = self.0.clone();
-        spawn(py, async move { client.expiry().await.map_err(failed) })
+        Call::new(async move { client.expiry().await.map_err(failed) })
     }
 
-    fn submit<'py>(&self, py: Python<'py>, transfer: &Transfer) -> Awaitable<'py> {
+    fn submit(&self, transfer: &Transfer) -> Call {
         let (client, transfer) = (self.0.clone(), transfer.0);
-        spawn(py, async move {
+        Call::new(async move {
             let declined = OnceLock::new();
             let outcome = client.submit_noting(&transfer, |code| _ = declined.set(code)).await;
             let verified = outcome.map_err(|error| exception(error, declined.get().copied()))?;
@@ -70,9 +53,9 @@ impl Connection {
     }
 
     /// Each outcome is a receipt or an exception.
-    fn submit_batch<'py>(&self, py: Python<'py>, transfers: Vec<PyRef<'py, Transfer>>) -> Awaitable<'py> {
+    fn submit_batch(&self, transfers: Vec<PyRef<'_, Transfer>>) -> Call {
         let (client, transfers) = (self.0.clone(), Vec::from_iter(transfers.iter().map(|it| it.0)));
-        spawn(py, async move {
+        Call::new(async move {
             let chain_id = client.chain().id();
             let convert = |outcome| match outcome {
                 Ok(verified) => Outcome::Paid(Receipt { verified, chain_id }),
@@ -82,28 +65,27 @@ impl Connection {
         })
     }
 
-    fn receipt<'py>(&self, py: Python<'py>, id: &str, expires: Option<Height>) -> Awaitable<'py> {
+    fn receipt(&self, id: &str, expires: Option<Height>) -> PyResult<Call> {
         let (client, id) = (self.0.clone(), id.parse::<TransferId>().map_err(invalid)?);
-        spawn(py, async move {
+        Ok(Call::new(async move {
             let found = client.receipt(&id, expires).await.map_err(failed)?;
             Ok(found.map(|verified| Receipt { verified, chain_id: client.chain().id() }))
-        })
+        }))
     }
 
-    fn balance<'py>(&self, py: Python<'py>, address: &str) -> Awaitable<'py> {
+    fn balance(&self, address: &str) -> PyResult<Call> {
         let (client, address) = (self.0.clone(), values::address(address)?);
-        spawn(
-            py,
-            async move { client.balance(&address).await.map(|it| (it.balance, it.height)).map_err(failed) },
-        )
+        Ok(Call::new(async move {
+            client.balance(&address).await.map(|it| (it.balance, it.height)).map_err(failed)
+        }))
     }
 
-    fn proven_balance<'py>(&self, py: Python<'py>, address: &str) -> Awaitable<'py> {
+    fn proven_balance(&self, address: &str) -> PyResult<Call> {
         let (client, address) = (self.0.clone(), values::address(address)?);
-        spawn(py, async move {
+        Ok(Call::new(async move {
             let (amount, proof) = client.proven_balance(&address).await.map_err(failed)?;
             Ok((amount, proof.snapshot.height(), serde_json::to_string(&proof).expect("a proof is JSON")))
-        })
+        }))
     }
 
     fn watch(&self, py: Python<'_>, addresses: Vec<String>, start: &str) -> PyResult<Pages> {
@@ -134,9 +116,9 @@ pub(crate) struct Pages {
 #[pymethods]
 impl Pages {
     /// A page is lost if its future is cancelled just as it comes.
-    fn next<'py>(&self, py: Python<'py>) -> Awaitable<'py> {
+    fn next(&self) -> Call {
         let (watch, chain_id) = (self.watch.clone(), self.chain_id);
-        spawn(py, async move {
+        Call::new(async move {
             let page = watch.lock().await.next().await.map_err(failed)?;
             let receipts = Vec::from_iter(page.receipts().map(|verified| Receipt { verified, chain_id }));
             Ok((receipts, page.next.to_string(), page.more))

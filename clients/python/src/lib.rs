@@ -1,6 +1,7 @@
 //! `tidewater._native`: the Rust client and the chain's checks, for Python. `tidewater/_native.pyi` gives its types.
 #![cfg(feature = "module")]
 
+mod calls;
 mod chain;
 mod client;
 mod errors;
@@ -8,6 +9,8 @@ mod values;
 
 #[pyo3::pymodule]
 mod _native {
+    #[pymodule_export]
+    use crate::calls::{Call, Mailbox};
     #[pymodule_export]
     use crate::chain::{Chain, SecretKey};
     #[pymodule_export]

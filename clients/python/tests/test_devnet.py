@@ -7,6 +7,7 @@ import re
 import signal
 import subprocess
 import sys
+import tempfile
 import unittest
 from pathlib import Path
 
@@ -148,8 +149,7 @@ class Devnet(unittest.IsolatedAsyncioTestCase):
 
     def run_script(self, script):
         """Beside a folder `devnet`, with this chain's ports in place of the guide's."""
-        work = self.folder / self.id()
-        work.mkdir()
+        work = Path(tempfile.mkdtemp(dir=self.folder))
         (work / "devnet").symlink_to(self.folder)
         apis = [*STARTED["apis"], STARTED["follower"]["api"]]
         script = re.sub(r"http://127\.0\.0\.1:870(\d)", lambda it: apis[int(it[1])], script)
@@ -180,3 +180,14 @@ else:
     os._exit(0)
 """
         self.assertIn("forked", self.run_script("import warnings; warnings.simplefilter('ignore')" + script))
+
+    def test_a_program_ends_cleanly_with_calls_in_flight(self):
+        script = """
+import asyncio, tidewater
+client = tidewater.Client(tidewater.Chain(open("devnet/genesis.json").read()), "http://127.0.0.1:8701")
+async def main():
+    await asyncio.wait([asyncio.create_task(client.height()) for _ in range(30)], return_when="FIRST_COMPLETED")
+asyncio.run(main())
+"""
+        for _ in range(10):
+            self.run_script(script)

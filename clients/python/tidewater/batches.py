@@ -4,6 +4,7 @@ import asyncio
 from collections.abc import AsyncGenerator, AsyncIterable, Iterable
 from typing import TypeVar
 
+from . import calls
 from ._native import BATCH_TRANSFERS, BATCHES_IN_FLIGHT, Connection, Receipt, Transfer
 from .errors import Error
 
@@ -40,7 +41,7 @@ async def submit_many(
         while sent or not waiting.empty() or not reader.done():
             if not waiting.empty() and len(sent) < BATCHES_IN_FLIGHT:
                 batch = [waiting.get_nowait() for _ in range(waiting.qsize())]
-                answer = connection.submit_batch(batch)
+                answer = calls.start(connection.submit_batch(batch))
                 answer.add_done_callback(lambda _: changed.set())
                 sent[answer] = batch
             elif done := next((answer for answer in sent if answer.done()), None):

@@ -5,7 +5,7 @@ import time
 from collections.abc import AsyncGenerator, AsyncIterable, Iterable
 from dataclasses import dataclass
 
-from . import batches
+from . import batches, calls
 from ._native import Chain, Connection, Payment, Receipt, Transfer
 from .errors import Error
 from .keys import Key, Signer
@@ -51,7 +51,7 @@ class Client:
 
     async def expiry(self) -> int:
         """The last height that `sign` would now give a transfer: about a minute ahead."""
-        return await self._connection.expiry()
+        return await calls.start(self._connection.expiry())
 
     async def sign(self, signer: Key | Signer, order: Order, *, expires: int | None = None) -> Transfer:
         """Signs, and sends nothing. To sign an order twice can pay it twice, whatever its reference."""
@@ -81,7 +81,7 @@ class Client:
 
         If you cancel it, the transfer may still take effect.
         """
-        return await self._connection.submit(transfer)
+        return await calls.start(self._connection.submit(transfer))
 
     def submit_many(
         self, transfers: Iterable[Transfer] | AsyncIterable[Transfer]
@@ -94,19 +94,19 @@ class Client:
 
     async def receipt(self, transfer_id: str, expires: int | None = None) -> Receipt | None:
         """Looks a transfer up. An old one is found only with its `expires`. `None` proves nothing."""
-        return await self._connection.receipt(transfer_id, expires)
+        return await calls.start(self._connection.receipt(transfer_id, expires))
 
     async def height(self) -> int:
         """A height that the chain is proven to have reached."""
-        return await self._connection.height()
+        return await calls.start(self._connection.height())
 
     async def balance(self, address: str) -> Balance:
         """On one node's word. Unless that lies, it reflects every transfer that was final before the call."""
-        return Balance(*await self._connection.balance(address))
+        return Balance(*await calls.start(self._connection.balance(address)))
 
     async def proven_balance(self, address: str) -> ProvenBalance:
         """From a certified snapshot. If the balance has changed since the last, this waits for the next: about a minute."""
-        return ProvenBalance(*await self._connection.proven_balance(address))
+        return ProvenBalance(*await calls.start(self._connection.proven_balance(address)))
 
     def watch(self, addresses: str | Iterable[str], start: int | str) -> Watch:
         """The payments to or from up to a million addresses, from a height or a page's `next` on. Only followers answer.

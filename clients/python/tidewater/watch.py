@@ -4,6 +4,7 @@ import asyncio
 from dataclasses import dataclass
 from typing import Self
 
+from . import calls
 from ._native import Pages, Receipt
 
 
@@ -28,7 +29,9 @@ class Watch:
         return self
 
     async def __anext__(self) -> Page:
-        coming = self._coming = self._coming or self._pages.next()
+        coming = self._coming = self._coming or calls.start(self._pages.next())
+        if coming.get_loop() is not asyncio.get_running_loop():
+            raise RuntimeError("this watch is waiting in another event loop; make a new one from the last `next`")
         # Unlike a bare `await`, this leaves the future running if the caller is cancelled.
         await asyncio.wait([coming])
         self._coming = None
