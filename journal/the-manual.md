@@ -1,6 +1,6 @@
 # Shortening the manual
 
-The README had 25 kB, nine tenths of it known issues and limits, and showed no payment. `docs/` had 444 kB. The aims were 9 kB and 250 kB. The README is now 7 kB. **`docs/` came to 271 kB, which misses.**
+The README had 25 kB, nine tenths of it known issues and limits, and showed no payment. `docs/` had 444 kB. The aims were 9 kB and 250 kB. The README is now 7 kB. **`docs/` came to 271 kB, which misses.** The pages on Python and installing have since brought it to 278.
 
 | change | before, kB | after |
 |---|---|---|
