@@ -127,9 +127,9 @@ These changes had no row.
 | The forecast's cost of AVX2 signatures is a quarter more than is now measured | Harsher, and kept so that the tests of slow machines stay as they were |
 | A test of repair no longer asserts the demand, and two set the price of bulk by hand | The demand is gone. What is served is asserted as before |
 
-## The check's own changes, not yet reviewed
+## The check's own changes
 
-The second reviewer wrote these, so they need a third.
+The second reviewer wrote these, so a third model read them. D58 still needs a node's own word that it is unhealthy, and B11's excuse is narrower than it was. Of the new promises it read only the rules for D71, D72, D75 to D78 and D84.
 
 | change | reason |
 |---|---|
@@ -206,7 +206,9 @@ The second reviewer wrote these, so they need a third.
 | A liar's own validator is not told what its links lose | It took the pieces that the liar withheld for congestion, and made the liar's blocks small, which weakened the lie |
 | A test of remaking no longer asserts that the archivist told the validator | Nothing is told any more |
 
-## Changed with the manual, not yet reviewed
+## Changed with the manual
+
+Model-reviewed: the deleted tests checked a page, and nothing of the product.
 
 | change | reason |
 |---|---|
@@ -222,7 +224,9 @@ Not yet reviewed.
 | `a_trusted_log_waits_for_its_fence_only_while_blocks_become_final_without_it` expects no resumption after three blocks | [That convicted an honest leader](signing-state.md#three-blocks-of-grace-convicted-an-honest-leader). The test is stricter |
 | The test of known issue 107 is scripted, and expected to fail again | Its four seeds passed though the cause was not mended |
 
-## Changed in the review of the speed work, not yet reviewed
+## Changed in the review of the speed work
+
+Model-reviewed: every fence that the model accepts lies beyond the last vote, so the new steps include every real return.
 
 | change | reason |
 |---|---|
