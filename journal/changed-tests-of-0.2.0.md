@@ -10,7 +10,7 @@ It covers `promises/` since `1a4f1dd`, the existing tests that `8e0cc06a` change
 The judge no longer counts a halt while every validator's disk is rolled back. Only `snapshots-of-all`, `snapshots-of-all-booted` and the new `anchors` do that.
 
 **It is stricter than the old check, and looser than the promise.** The old `only` of the first two left B11 out altogether, so they would have passed with a chain that never resumed. Now it must resume within 10 s of the latest disks' return.
-The halt itself is right, for no running node has the latest blocks, and to go on would lose receipts (B19). But B11 as worded covers old disks, and the list does not mention the excuse. So [the audit](../docs/audit.md) gives those halts too.
+The halt itself is right, for no running node has the latest blocks, and to go on would lose receipts (B19). But B11 as worded covers old disks, and the list does not mention the excuse. So [the audit](first-audit-of-0.2.0.md) gives those halts too.
 
 - The excuse is dated by the side client's orders, which come 2 s before each kill. It so begins 2 s early, which cannot hide a halt of 10 s that had not already lasted 8.
 - A scenario that rolled all disks back and never put them back would be excused to its end. None does.
@@ -38,7 +38,7 @@ The halt itself is right, for no running node has the latest blocks, and to go o
 The new rules have three gaps. D55 and D56 judge only the calls that succeed, so a client that nearly always failed would keep them. D57 is tried only after pauses of over 11 s, where it says 10.
 And D60's "before it votes" is seen only if the copy's vote conflicts with the first's.
 
-The whole check, on `858dda93`, showed a fourth, which reading had missed. D58 takes a node for healthy unless a status says otherwise. In `hung-disks` the follower's status was `busy` and its `/health` 503, and the judge called that a break. [The rule has since been replaced](#the-checks-own-changes-not-yet-reviewed).
+The whole check, on `858dda93`, showed a fourth, which reading had missed. D58 takes a node for healthy unless a status says otherwise. In `hung-disks` the follower's status was `busy` and its `/health` 503, and the judge called that a break. [The rule has since been replaced](#the-checks-own-changes).
 
 ## The anchor's tests, changed in `8e0cc06a`
 
@@ -137,6 +137,9 @@ The second reviewer wrote these, so a third model read them. D58 still needs a n
 | B11's excuse ends when the latest disks are put back, and is void if they never are. The list now says that the halt breaks B11's words | The halt is right, for no running node has the latest blocks. But the old sentence read as if B11 held, and an excuse without an end could hide a chain that never resumes |
 | D66 to D84, with seven scenarios and thirteen doctored records. `burst`, `burst-shared`, `slow-workers` and `upgrade` gain a `means` line | New promises. No older scenario has another fault or request |
 
+Two trial runs of `payouts` showed faults of the scenario itself, before the whole check. In the first no payout was funded, so D67 now requires one that is finished.
+In the second the script went on after a true status 1, and the judge called the later payments a break of D66. The script now gives up there.
+
 ## Changed with the block limit
 
 | change | reason |
@@ -217,7 +220,7 @@ Model-reviewed: the deleted tests checked a page, and nothing of the product.
 
 ## Resuming on a healthy chain
 
-Not yet reviewed.
+Model-reviewed: both are stricter. The first has both sides of each new wait. The second has a control, expects one named failure, and closes the gap that the second review found.
 
 | change | reason |
 |---|---|
