@@ -119,7 +119,7 @@ pub(crate) struct Anchor {
 
 impl Anchor {
     pub(crate) fn claim(owner: &Owner, folder: &Folder, purpose: Purpose) -> Result<Self> {
-        let lock = AnchorLock::take(owner, folder, purpose)?;
+        let lock = Arc::new(AnchorLock::take(owner, folder, purpose)?);
         let mut former = FormerAnchors::find(owner, folder, &lock)?;
         let vote = lock.shows_vote().then_some(&lock.place.path).or(former.with_vote());
         // Before anything changes, so that a refusal costs nothing and can be repeated.
@@ -138,7 +138,7 @@ impl Anchor {
         former.hand_over(&lock, folder)?;
         note::replace(&folder.dir, &lock.place)?;
         Ok(Self {
-            lock: Arc::new(lock),
+            lock,
             signing: Arc::new(signing),
             _former: former,
             salt: folder.label.salt,

@@ -4,9 +4,11 @@
 //! with the boot, so nothing that a power cut has left in it is believed.
 
 use std::fs::File;
-use std::os::unix::fs::FileExt;
+use std::os::unix::fs::{FileExt, MetadataExt};
 use std::path::PathBuf;
+use std::sync::Arc;
 
+use parking_lot::Mutex;
 use tidewater_chain::SigningState;
 
 use super::AnchorLock;
@@ -18,13 +20,47 @@ const BYTES: usize = 32 << 10;
 
 /// Only the holder of the anchor's lock opens it.
 pub struct SigningFile {
+    lock: Arc<AnchorLock>,
+    opened: Mutex<Opened>,
+}
+
+impl SigningFile {
+    pub(super) fn open(lock: &Arc<AnchorLock>) -> Result<Self> {
+        Ok(Self { opened: Mutex::new(Opened::new(lock)?), lock: lock.clone() })
+    }
+
+    /// There is none if the file is damaged, a copy, or from another boot.
+    pub(super) fn read(&self) -> Option<SigningState> {
+        self.opened.lock().read()
+    }
+
+    /// To be called before any signature that `state` names leaves. After an error the validator must stop.
+    /// Each record is whole, so a file that has been removed is simply made again.
+    pub fn write(&self, state: &SigningState) -> Result<()> {
+        let mut opened = self.opened.lock();
+        if opened.file.metadata().context("read", &opened.path)?.nlink() == 0 {
+            self.lock.hold()?;
+            *opened = Opened::new(&self.lock)?;
+        }
+        opened.store(Some(state))
+    }
+
+    /// For when the key may have signed without this file. It is synced, so that no power cut brings the old record back.
+    pub(super) fn clear(&self) -> Result<()> {
+        let opened = self.opened.lock();
+        opened.store(None)?;
+        opened.file.sync_data().context("sync", &opened.path)
+    }
+}
+
+struct Opened {
     file: File,
     path: PathBuf,
     seed: u64,
 }
 
-impl SigningFile {
-    pub(super) fn open(lock: &AnchorLock) -> Result<Self> {
+impl Opened {
+    fn new(lock: &AnchorLock) -> Result<Self> {
         let path = lock.place.path.with_extension("signing");
         let file = lock.place.open_beside(&path)?;
         let found = file.metadata().context("read", &path)?;
@@ -35,23 +71,11 @@ impl SigningFile {
         Ok(Self { seed: lock.seed_for_this_boot(&found)?, file, path })
     }
 
-    /// There is none if the file is damaged, a copy, or from another boot.
-    pub(super) fn read(&self) -> Option<SigningState> {
+    fn read(&self) -> Option<SigningState> {
         let mut bytes = vec![0; BYTES];
         self.file.read_exact_at(&mut bytes, 0).ok()?;
         let (length, rest) = bytes.split_first_chunk()?;
         unseal(self.seed, rest.get(..u16::from_le_bytes(*length).into())?)?
-    }
-
-    /// To be called before any signature that `state` names leaves. After an error the validator must stop.
-    pub fn write(&self, state: &SigningState) -> Result<()> {
-        self.store(Some(state))
-    }
-
-    /// For when the key may have signed without this file. It is synced, so that no power cut brings the old record back.
-    pub(super) fn clear(&self) -> Result<()> {
-        self.store(None)?;
-        self.file.sync_data().context("sync", &self.path)
     }
 
     fn store(&self, state: Option<&SigningState>) -> Result<()> {
