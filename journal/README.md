@@ -108,6 +108,7 @@ A page called *attacked* tells of an attempt to break a design, and is listed af
 
 - [Slices that never leave the leader](lost-slices.md): echoes from relays
 - [Coming back without a storm](coming-back.md): the asker paces bulk downloads, and links wait longer in a large committee
+- [When a fifth dies at peak load](a-fifth-dies.md): a dead leader in play makes the worst 1%, and catching up takes longer than the fence
 - [Repair: the storm, and catching up](repair.md): fetching blocks by their hash
 - [Catching up without costing a slot](catching-up.md): a budget that yields, and fetching only the gap
 
