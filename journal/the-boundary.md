@@ -59,6 +59,6 @@ Before anyone may start a change:
 | store | No test takes the real store across a boundary, or shows 0.1.0 refusing a folder of format 7. Evidence is kept by index, and not by member. `Error::OtherVersion` names only format 6 |
 | follower | It must call `Image::on` and `Chain::on_final`, keep the epochs, and fetch them on `UnknownEpoch`. Today it takes a reconfiguration block for an empty one. That 0.1.0's follower stops there, and at a later snapshot, is untested |
 | archive | It knows only the genesis committee, and does not run in the simulator's epoch seeds. A leaver is retired after one activation delay, whether or not its shares are handed on |
-| clients, checker | All of [the format](../docs/reference/formats.md#epochs), from the vectors. The check of a receipt's `expires` against its epoch has no vector yet, and a payee has no option for the lowest height that it accepts |
+| clients, checker | All of [the format](../docs/reference/formats.md#epochs), from the vectors. The TypeScript client has it, but does not fetch epochs. The check of a receipt's `expires` against its epoch has no vector yet, and a payee has no option for the lowest height that it accepts |
 | validator | A final change to a protocol that this build lacks, and a rival change, should halt it with a message; now it waits, or ignores the rival. One that is no member answers clients "catching up". Pieces of the boundary block that come after the activation are dropped, so that block is fetched. The first leader checks forwarded signatures only after the activation. Bans and distances are not forgotten when an index is reused |
 | checks | The liars know only the genesis committee, and tell no lie about epochs: no rival or junk announcement, and no mangled `Message::Epoch`. The two seconds are checked only in a seed's last epoch. No forecast has a change, so nothing is known of a boundary among 1,200 |

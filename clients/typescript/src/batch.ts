@@ -99,7 +99,7 @@ export class Batch {
     ensure(block, "WrongBlock", "a receipt came without its block");
     const transfer = { payment: sent.payment, signature: line.signature ?? sent.signature };
     const receipt = { ...Receipt.read({ transfer, index: line.index, path: line.path, block: outline(block) }), block };
-    checkInclusion(receipt);
+    checkInclusion(this.#chain, receipt);
     this.#note(id, receipt);
   }
 

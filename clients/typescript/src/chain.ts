@@ -1,20 +1,37 @@
-// A checked genesis, and what follows from it alone: ids, signatures and the leader schedule.
+// A checked genesis, the epochs that are known to follow it, and from those: ids, signatures and the leader schedule.
 
 import { bytesToNumberLE } from "@noble/curves/utils.js";
 import { bytesToHex, hexToBytes, isBytes, utf8ToBytes } from "@noble/hashes/utils.js";
 import { keyOf } from "./address.js";
 import { join, option, readObject, u16, u32, u64 } from "./codec.js";
+import { Committee, MAX_VALIDATORS } from "./committee.js";
 import { blsVerify, checkReceiver, edVerify, hash, POSSESSION_TAG } from "./crypto.js";
-import { ensure } from "./errors.js";
+import { ensure, type Check } from "./errors.js";
 import { Genesis, Hash, Header, Payment, Protocol, Transfer, UnprovenEntry } from "./formats.js";
-import type { BlockId, Entry } from "./formats.js";
-import { VoteKeys, type VoteKey } from "./keys.js";
+import type { BlockId, Entry, EpochChangeProof } from "./formats.js";
+import type { VoteKey } from "./keys.js";
 import { Amount, readSignature, senderOf, type Order, type RawSignature, type Signer } from "./signing.js";
 
 const SLOTS_PER_WINDOW = 4;
+const SLOTS_PER_EPOCH = 10_000_000_000;
+const ZERO = "00".repeat(32);
 const DEFAULT_BLOCK_TRANSFERS = 24_000;
 
-const KINDS = ["transfer", "block", "vote", "attestation", "snapshot", "slice", "seal", "leader", "genesis"] as const;
+const KINDS = [
+  "transfer",
+  "block",
+  "vote",
+  "attestation",
+  "snapshot",
+  "slice",
+  "seal",
+  "leader",
+  "genesis",
+  "proposal",
+  "approval",
+  "change",
+  "suffix",
+] as const;
 type Kind = (typeof KINDS)[number];
 
 /** A payment, whose sender may be left to its signer. */
@@ -25,11 +42,33 @@ const message = (kind: Kind, chainId: Hash, value: Uint8Array) =>
 
 export const sameBlock = (a: BlockId, b: BlockId): boolean => a.slot === b.slot && a.hash === b.hash;
 
+export const epochOf = (slot: number): number => Math.floor(Math.max(0, slot - 1) / SLOTS_PER_EPOCH);
+
+/** A reconfiguration block announces an epoch change. A suffix block is no part of the chain. */
+export function kindOf({ transfers, root, register }: Header): "ordinary" | "reconfiguration" | "suffix" {
+  if (transfers > 0) return "ordinary";
+  return root !== ZERO ? "suffix" : register !== ZERO ? "reconfiguration" : "ordinary";
+}
+
+export type EpochParameters = Readonly<{ protocol: number; block_transfers: number }>;
+
+/** A run of blocks with one committee and one set of parameters. */
+export interface Epoch {
+  readonly number: number;
+  /** That of the change that began it, or the chain's id. It vouches for all earlier epochs too. */
+  readonly hash: Hash;
+  readonly firstHeight: number;
+  readonly committee: Committee;
+  readonly parameters: EpochParameters;
+  readonly proof?: EpochChangeProof;
+}
+
 export class Chain {
   readonly id: Hash;
   readonly genesis: Genesis;
+  /** That of the genesis. */
   readonly totalStake: bigint;
-  readonly #voteKeys: VoteKeys;
+  #epochs: Epoch[];
 
   /**
    * Takes the JSON of a genesis that you trust, and checks it, at the cost of a pairing for each validator.
@@ -43,8 +82,11 @@ export class Chain {
     const chosen = option(u32).bytes(limit === DEFAULT_BLOCK_TRANSFERS ? null : limit);
     const version = (bytesToHex(u16.bytes(this.genesis.protocol - 1)) + bytesToHex(chosen)).padEnd(64, "0");
     this.id = hash(message("genesis", version, Genesis.bytes(this.genesis)));
-    this.totalStake = this.genesis.validators.reduce((sum, { stake }) => sum + BigInt(stake), 0n);
-    this.#voteKeys = new VoteKeys(this.genesis.validators.map(({ entry }) => entry.vote_key));
+    const seats = this.genesis.validators.map((it, index) => ({ ...it, member: index, index }));
+    const committee = new Committee(this.id, seats, { member: seats.length, index: seats.length, freed: [] });
+    const parameters = { protocol: this.genesis.protocol, block_transfers: limit };
+    this.#epochs = [{ number: 0, hash: this.id, firstHeight: 0, committee, parameters }];
+    this.totalStake = committee.totalStake;
     if (checkedId === undefined) this.#checkGenesis();
     else ensure(this.id === Hash.read(checkedId), "BadGenesis", `this is the genesis of another chain, ${this.id}`);
   }
@@ -52,7 +94,7 @@ export class Chain {
   #checkGenesis(): void {
     const { validators, parameters, accounts } = this.genesis;
     const rule = (holds: boolean, detail: string) => ensure(holds, "BadGenesis", detail);
-    rule(validators.length >= 1 && validators.length <= 2048, "it must list from 1 to 2,048 validators");
+    rule(validators.length >= 1 && validators.length <= MAX_VALIDATORS, "it must list from 1 to 2,048 validators");
     rule(!validators.some(({ stake }) => stake === 0), "every validator needs stake");
     rule(this.totalStake < 2n ** 53n, "the total stake must be below 2^53");
     rule(parameters.slot_ms >= 50 && parameters.slot_ms <= 60_000, "slot_ms must be from 50 to 60,000");
@@ -74,26 +116,79 @@ export class Chain {
     }
   }
 
-  entry(validator: number): Entry {
-    const member = this.genesis.validators[u64.read(validator)];
-    ensure(member, "UnknownSigner", `there is no validator ${validator}`);
-    return member.entry;
+  /** All that are known, by number. `extendChain` and `readEpochs` add to them. */
+  get epochs(): readonly Epoch[] {
+    return this.#epochs;
   }
 
-  voteKey(validator: number): VoteKey {
-    this.entry(validator);
-    return this.#voteKeys.at(validator);
+  /** The epoch of `slot`, or the latest if that is not known. */
+  epochAt(slot: number): Epoch {
+    return this.#epochs[epochOf(u64.read(slot))] ?? this.#epochs.at(-1)!;
+  }
+
+  /** @internal The same chain, with no epoch change known. */
+  atGenesis(): Chain {
+    const chain = new Chain(this.genesis, this.id);
+    chain.#epochs = this.#epochs.slice(0, 1);
+    return chain;
+  }
+
+  /** @internal Takes an epoch that has been checked against the one before. Says whether it is new. */
+  addEpoch(epoch: Epoch): boolean {
+    const known = this.#epochs[epoch.number];
+    const cause = "keys have leaked. Keep both proofs, and ask whoever gave you the genesis for a trusted hash";
+    ensure(!known || known.hash === epoch.hash, "Rival", `two changes to epoch ${epoch.number} are proven: ${cause}`);
+    if (!known) this.#epochs.push(epoch);
+    return !known;
+  }
+
+  /** @internal A rule on the signatures for `slot`. Beyond the known epochs, they may be a later committee's. */
+  ensureSigned(slot: number, holds: unknown, check: Check, detail: string): asserts holds {
+    const advice = "the proof is of a later epoch than is known here; add the chain's epochs, and try again";
+    ensure(holds || epochOf(slot) < this.#epochs.length, "UnknownEpoch", advice);
+    ensure(holds, check, detail);
+  }
+
+  /** @internal Checks that `header` is no suffix block, and that its height is of its slot's epoch. */
+  checkPlace(header: Header): void {
+    ensure(kindOf(header) !== "suffix", "WrongEpoch", "a suffix block is no part of the chain");
+    const isInside = header.height >= this.epochAt(header.slot).firstHeight && header.height < this.#endOf(header.slot);
+    ensure(isInside, "WrongEpoch", "a block's height is not of its slot's epoch");
+  }
+
+  /** @internal Or the keys of a retired committee could put a payment of today into a block of their own time. */
+  checkCouldHold(header: Header, { expires }: Payment): void {
+    const lowest = expires - this.genesis.parameters.replay_window + 1;
+    ensure(lowest < this.#endOf(header.slot), "WrongEpoch", "only a later epoch could hold this transfer");
+  }
+
+  /** The first height after the epoch of `slot`, as far as is known. */
+  #endOf(slot: number): number {
+    return this.#epochs[epochOf(slot) + 1]?.firstHeight ?? Infinity;
+  }
+
+  /** Here and below, `slot` chooses the committee, which by default is that of the genesis. */
+  entry(validator: number, slot = 0): Entry {
+    const seat = this.epochAt(slot).committee.seat(u64.read(validator));
+    ensure(seat, "UnknownSigner", `there is no validator ${validator}`);
+    return seat.entry;
+  }
+
+  voteKey(validator: number, slot = 0): VoteKey {
+    this.entry(validator, slot);
+    return this.epochAt(slot).committee.voteKeys.at(validator);
   }
 
   /** The key that checks the summed signatures of `validators`. */
-  summedKey(validators: number[]): VoteKey {
-    for (const validator of validators) this.entry(validator);
-    return this.#voteKeys.sum(validators);
+  summedKey(validators: number[], slot = 0): VoteKey {
+    for (const validator of validators) this.entry(validator, slot);
+    return this.epochAt(slot).committee.voteKeys.sum(validators);
   }
 
-  message(kind: Kind, value: Uint8Array): Uint8Array {
+  /** A vote or an attestation is signed for its committee's id, and all else for the chain's. */
+  message(kind: Kind, value: Uint8Array, slot = 0): Uint8Array {
     ensure(KINDS.includes(kind) && isBytes(value), "Malformed", "expected a kind of message, and a Uint8Array");
-    return message(kind, this.id, value);
+    return message(kind, kind === "vote" || kind === "attestation" ? this.epochAt(slot).committee.id : this.id, value);
   }
 
   #paymentMessage(payment: Payment): Uint8Array {
@@ -136,13 +231,16 @@ export class Chain {
   }
 
   blockId(header: Header): BlockId {
-    return { slot: header.slot, hash: hash(this.message("block", Header.bytes(Header.read(header)))) };
+    const read = Header.read(header);
+    const kind = kindOf(read) === "suffix" ? "suffix" : "block";
+    return { slot: read.slot, hash: hash(this.message(kind, Header.bytes(read))) };
   }
 
   leader(slot: number): number {
     const digest = hexToBytes(hash(this.message("leader", u64.bytes(Math.ceil(u64.read(slot) / SLOTS_PER_WINDOW)))));
-    let point = bytesToNumberLE(digest.subarray(0, 16)) % this.totalStake;
-    return this.genesis.validators.findIndex(({ stake }) => (point -= BigInt(stake)) < 0n);
+    const [draw, { committee }] = [bytesToNumberLE(digest.subarray(0, 16)), this.epochAt(slot)];
+    const total = committee.totalStake;
+    return committee.indexAt(committee.id === this.id ? draw % total : (draw * total) >> 128n);
   }
 }
 

@@ -1,6 +1,7 @@
 // The notation of docs/reference/formats.md. A value stays in its JSON form, so that `JSON.stringify` saves it.
 
-import { hexToBytes, utf8ToBytes } from "@noble/hashes/utils.js";
+import { bytesToNumberLE } from "@noble/curves/utils.js";
+import { bytesToHex, hexToBytes, utf8ToBytes } from "@noble/hashes/utils.js";
 import { ensure } from "./errors.js";
 
 export interface Codec<T> {
@@ -8,6 +9,28 @@ export interface Codec<T> {
   read(json: unknown): T;
   /** The byte form of a value that `read` gave. */
   bytes(value: T): Uint8Array;
+  /** Turns the next bytes into JSON, which `read` must still check. Only the types of the epochs file have it. */
+  decode?(input: Input): unknown;
+}
+
+/** Untrusted bytes, which are read from the front. */
+export class Input {
+  #place = 0;
+  constructor(readonly bytes: Uint8Array) {}
+
+  get left(): number {
+    return this.bytes.length - this.#place;
+  }
+
+  take(length: number): Uint8Array {
+    ensure(length <= this.left, "Malformed", "the bytes end too soon");
+    return this.bytes.subarray(this.#place, (this.#place += length));
+  }
+
+  /** From 2^53 on it is rounded, but never to a number that `read` accepts. */
+  number(width: number): number {
+    return Number(bytesToNumberLE(this.take(width)));
+  }
 }
 
 export type Value<C> = C extends Codec<infer T> ? T : never;
@@ -36,6 +59,7 @@ function unsigned(width: number): Codec<number> {
       return json;
     },
     bytes: (value) => littleEndian(BigInt(value), width),
+    decode: (input) => input.number(width),
   };
 }
 
@@ -51,6 +75,16 @@ export const money: Codec<string> = {
     return json;
   },
   bytes: (value) => littleEndian(BigInt(value), 8),
+};
+
+/** A `u64` that people choose, and may set to the highest. From 2^53 on it is kept as a decimal string. */
+export const wideU64: Codec<number | string> = {
+  read: (json) => (typeof json === "string" && Number(json) >= 2 ** 53 ? money.read(json) : u64.read(json)),
+  bytes: (value) => littleEndian(BigInt(value), 8),
+  decode(input) {
+    const value = bytesToNumberLE(input.take(8));
+    return value < 2n ** 53n ? Number(value) : String(value);
+  },
 };
 
 export const bool: Codec<boolean> = {
@@ -69,6 +103,7 @@ export const string: Codec<string> = {
     return json;
   },
   bytes: (value) => counted(utf8ToBytes(value)),
+  decode: (input) => new TextDecoder("utf-8", { fatal: true, ignoreBOM: true }).decode(input.take(input.number(4))),
 };
 
 function readHex(json: unknown, leastBytes: number, mostBytes: number): string {
@@ -80,11 +115,19 @@ function readHex(json: unknown, leastBytes: number, mostBytes: number): string {
 }
 
 export function fixed(length: number): Codec<string> {
-  return { read: (json) => readHex(json, length, length), bytes: hexToBytes };
+  return {
+    read: (json) => readHex(json, length, length),
+    bytes: hexToBytes,
+    decode: (input) => bytesToHex(input.take(length)),
+  };
 }
 
 export function bytes(mostBytes: number): Codec<string> {
-  return { read: (json) => readHex(json, 0, mostBytes), bytes: (value) => counted(hexToBytes(value)) };
+  return {
+    read: (json) => readHex(json, 0, mostBytes),
+    bytes: (value) => counted(hexToBytes(value)),
+    decode: (input) => bytesToHex(input.take(input.number(4))),
+  };
 }
 
 /** A list whose items are left for later, for a stranger's may be too many to read in one go. */
@@ -100,6 +143,12 @@ export function list<T>(item: Codec<T>, most = Infinity): Codec<T[]> {
       return Array.from(items(json), (each) => item.read(each));
     },
     bytes: (items) => join([u32.bytes(items.length), ...items.map((each) => item.bytes(each))]),
+    decode(input) {
+      // One at a time, for the count may be far more than the bytes hold.
+      const decoded: unknown[] = [];
+      for (let count = input.number(4); count > 0; count--) decoded.push(item.decode!(input));
+      return decoded;
+    },
   };
 }
 
@@ -117,6 +166,11 @@ export function option<T>(item: Codec<T>): Codec<T | null> {
   return {
     read: (json) => (json === null || json === undefined ? null : item.read(json)),
     bytes: (value) => (value === null ? Uint8Array.of(0) : join([Uint8Array.of(1), item.bytes(value)])),
+    decode(input) {
+      const tag = input.number(1);
+      ensure(tag <= 1, "Malformed", "expected 0 or 1");
+      return tag ? item.decode!(input) : null;
+    },
   };
 }
 
@@ -149,6 +203,7 @@ export function struct<F extends Fields>(fields: F): Codec<Struct<F>> {
       return Object.fromEntries(entries.map(([name, codec]) => readField(object, name, codec))) as Struct<F>;
     },
     bytes: (value) => join(entries.map(([name, codec]) => codec.bytes(value[name]))),
+    decode: (input) => Object.fromEntries(entries.map(([name, codec]) => [name, codec.decode!(input)])),
   };
 }
 
@@ -162,6 +217,7 @@ export function closed<F extends Fields>(fields: F): Codec<Struct<F>> {
       return open.read(json);
     },
     bytes: open.bytes,
+    decode: open.decode,
   };
 }
 
@@ -184,6 +240,11 @@ export function choice<F extends Fields>(cases: F): Codec<Choice<F>> {
     bytes(value) {
       const { object, name, codec } = chosen(value);
       return join([Uint8Array.of(names.indexOf(name)), codec.bytes(object[name])]);
+    },
+    decode(input) {
+      const name = names[input.number(1)];
+      ensure(name, "Malformed", `expected the tag of one of ${names.join(", ")}`);
+      return { [name]: cases[name]!.decode!(input) };
     },
   };
 }

@@ -15,7 +15,34 @@ export type Check =
   | "WrongPage"
   | "WrongSlot"
   | "WrongTransfer"
-  | "ZeroAmount";
+  | "ZeroAmount"
+  | EpochCheck;
+
+type EpochCheck =
+  // Of any proof. `UnknownEpoch` is no sign of forgery: add the later epochs, and try again.
+  | "UnknownEpoch"
+  | "WrongEpoch"
+  // Of an epochs file.
+  | "Damaged"
+  | "NotOne"
+  | "OtherChain"
+  | "Untrusted"
+  // Of an epoch change, and of its proposal.
+  | "BadApprovals"
+  | "BlockLimit"
+  | "Conflict"
+  | "Expired"
+  | "FewComing"
+  | "FewPresent"
+  | "Gap"
+  | "Members"
+  | "NewProtocol"
+  | "OldProtocol"
+  | "Rival"
+  | "Size"
+  | "Stake"
+  | "UnknownMember"
+  | "UsedKey";
 
 /** A value failed a check. It proves nothing. */
 export class Invalid extends Error {

@@ -1,13 +1,9 @@
 import { equalBytes } from "@noble/curves/utils.js";
 import { checkChain, type Chain } from "./chain.js";
 import { blsVerify, edVerify, VOTE_TAG } from "./crypto.js";
-import { ensure } from "./errors.js";
+import { attempt, ensure } from "./errors.js";
 import { BlockId, Evidence, SliceHeader, Vote } from "./formats.js";
-
-function slotOf(vote: Vote): number {
-  const content = Object.values(vote)[0] as BlockId | number;
-  return typeof content === "number" ? content : content.slot;
-}
+import { slotOf } from "./verify.js";
 
 function voteForbids(a: Vote, b: Vote): boolean {
   if (slotOf(a) !== slotOf(b)) return false;
@@ -20,7 +16,7 @@ function sliceForbids(a: SliceHeader, b: SliceHeader): boolean {
   return a.index === b.index ? !equalBytes(SliceHeader.bytes(a), SliceHeader.bytes(b)) : a.last && b.index > a.index;
 }
 
-/** Proves misconduct, and returns the culprit's id. */
+/** Proves misconduct, and returns the culprit's index in the committee of that slot. */
 export function verifyEvidence(chain: Chain, json: unknown): number {
   checkChain(chain);
   const evidence = Evidence.read(json);
@@ -28,10 +24,11 @@ export function verifyEvidence(chain: Chain, json: unknown): number {
     const { voter, votes } = evidence.votes;
     const [a, b] = [votes[0].vote, votes[1].vote];
     ensure(voteForbids(a, b) || voteForbids(b, a), "NoConflict", "an honest validator may cast both votes");
-    ensure(voter < chain.genesis.validators.length, "BadSignature", `there is no validator ${voter}`);
+    const slot = slotOf(a);
     for (const { vote, signature } of votes) {
-      const signed = blsVerify(signature, chain.message("vote", Vote.bytes(vote)), VOTE_TAG, chain.voteKey(voter));
-      ensure(signed, "BadSignature", `validator ${voter} did not cast both votes`);
+      const message = chain.message("vote", Vote.bytes(vote), slot);
+      const signed = attempt(() => blsVerify(signature, message, VOTE_TAG, chain.voteKey(voter, slot)));
+      chain.ensureSigned(slot, signed, "BadSignature", `validator ${voter} did not cast both votes`);
     }
     return voter;
   }
@@ -39,22 +36,20 @@ export function verifyEvidence(chain: Chain, json: unknown): number {
     const [a, b] = [evidence.seals[0].block, evidence.seals[1].block];
     ensure(a.slot === b.slot && a.hash !== b.hash, "NoConflict", "an honest leader may seal both blocks");
     const leader = chain.leader(a.slot);
+    const { slice_key } = chain.entry(leader, a.slot);
     for (const { block, signature } of evidence.seals) {
-      const signed = edVerify(signature, chain.message("seal", BlockId.bytes(block)), chain.entry(leader).slice_key);
-      ensure(signed, "BadSignature", "the slot's leader did not seal both blocks");
+      const signed = edVerify(signature, chain.message("seal", BlockId.bytes(block)), slice_key);
+      chain.ensureSigned(a.slot, signed, "BadSignature", "the slot's leader did not seal both blocks");
     }
     return leader;
   }
   const [a, b] = [evidence.slices[0].header, evidence.slices[1].header];
   ensure(sliceForbids(a, b) || sliceForbids(b, a), "NoConflict", "an honest leader may sign both slices");
   const leader = chain.leader(a.slot);
+  const { slice_key } = chain.entry(leader, a.slot);
   for (const { header, signature } of evidence.slices) {
-    const signed = edVerify(
-      signature,
-      chain.message("slice", SliceHeader.bytes(header)),
-      chain.entry(leader).slice_key,
-    );
-    ensure(signed, "BadSignature", "the slot's leader did not sign both slices");
+    const signed = edVerify(signature, chain.message("slice", SliceHeader.bytes(header)), slice_key);
+    chain.ensureSigned(a.slot, signed, "BadSignature", "the slot's leader did not sign both slices");
   }
   return leader;
 }

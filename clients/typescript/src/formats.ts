@@ -2,7 +2,7 @@
 
 import { Address } from "./address.js";
 import { bool, bytes, choice, closed, fixed, list, money, option, optional, pair, string, struct } from "./codec.js";
-import { u8, u16, u32, u64, type Codec, type Value } from "./codec.js";
+import { u8, u16, u32, u64, wideU64, type Codec, type Value } from "./codec.js";
 import { ensure } from "./errors.js";
 
 export const Hash = fixed(32);
@@ -21,6 +21,8 @@ export const UnprovenEntry = struct(entryFields);
 
 export const Entry = closed({ ...entryFields, proof: fixed(96) });
 export type Entry = Value<typeof Entry>;
+
+const Member = closed({ stake: u64, entry: Entry });
 
 /** The version of the chain's rules and formats. It adds no bytes to the genesis, but comes before them in the chain's id. */
 export const Protocol: Codec<1 | 2> = {
@@ -44,7 +46,7 @@ export const Genesis = closed({
     start_ms: u64,
     block_transfers: optional(u32),
   }),
-  validators: list(closed({ stake: u64, entry: Entry })),
+  validators: list(Member),
   accounts: closed({ count: u64, supply: money, hash: Hash }),
 });
 export type Genesis = Value<typeof Genesis>;
@@ -103,6 +105,28 @@ export type Finality = Value<typeof Finality>;
 
 export const FinalityProof = struct({ header: Header, descendants: list(Header), finality: Finality });
 export type FinalityProof = Value<typeof FinalityProof>;
+
+const Change = choice({
+  admit: Member,
+  replace_keys: closed({ member: u32, entry: Entry }),
+  set_stake: closed({ member: u32, stake: u64 }),
+  set: choice({ protocol: u16, block_transfers: u32 }),
+});
+
+export const Proposal = closed({ previous: Hash, expires: wideU64, changes: list(Change) });
+export type Proposal = Value<typeof Proposal>;
+
+export const ApprovedProposal = closed({ proposal: Proposal, present: Aggregate, coming: Aggregate });
+export type ApprovedProposal = Value<typeof ApprovedProposal>;
+
+export const EpochChange = struct({ epoch: u32, boundary_height: u64, approved: ApprovedProposal });
+export type EpochChange = Value<typeof EpochChange>;
+
+export const EpochChangeProof = struct({
+  change: EpochChange,
+  block: choice({ reconfiguration: FinalityProof, suffix: struct({ header: Header, finality: Finality }) }),
+});
+export type EpochChangeProof = Value<typeof EpochChangeProof>;
 
 export const Receipt = struct({ transfer: Transfer, index: u32, path: Path, block: FinalityProof });
 /** A receipt without its block. */

@@ -1,9 +1,10 @@
 export { addressOf, keyOf } from "./address.js";
-export { Chain, type Unsigned } from "./chain.js";
+export { Chain, type Epoch, type Unsigned } from "./chain.js";
 export { type Balance } from "./balances.js";
 export type { Outcome } from "./batch.js";
 export { Client } from "./client.js";
 export { Account } from "./crypto.js";
+export { epochsFile, extendChain, readEpochs } from "./epochs.js";
 export { Expired, Invalid, Problem, Unanswered, type Check, type Reason } from "./errors.js";
 export { verifyEvidence } from "./evidence.js";
 export { verifyExcerpt } from "./expiry.js";

@@ -42,26 +42,40 @@ interface Sum {
 }
 
 export class VoteKeys {
-  readonly #compressed: string[];
-  readonly #points: (VoteKey | undefined)[] = [];
+  readonly #compressed: (string | undefined)[];
+  readonly #points: Map<string, VoteKey | undefined>;
   #all?: Sum;
   #last?: Sum;
 
-  constructor(compressed: string[]) {
+  /** `compressed` has gaps where members have left. A key is read once for this committee and the one `before`. */
+  constructor(compressed: (string | undefined)[], before?: VoteKeys) {
     this.#compressed = compressed;
+    this.#points = before ? before.#points : new Map();
+  }
+
+  #load(index: number): VoteKey | undefined {
+    const key = this.#compressed[index];
+    if (key === undefined) return undefined;
+    if (!this.#points.has(key)) this.#points.set(key, decompress(key));
+    return this.#points.get(key);
   }
 
   at(index: number): VoteKey {
-    const key = (this.#points[index] ??= decompress(this.#compressed[index]!));
+    const key = this.#load(index);
     ensure(key, "BadGenesis", `the vote key of validator ${index} is no point of G2`);
     return key;
+  }
+
+  #sumOfAll(): Sum {
+    const signers = [...this.#compressed.keys()].filter((index) => this.#load(index));
+    return { signers: new Set(signers), key: signers.map((it) => this.at(it)).reduce((a, b) => a.add(b)) };
   }
 
   /** Most validators sign most certificates, so this starts from the sum of all, or from the last sum if that is nearer. */
   sum(indexes: number[]): VoteKey {
     const [signers, everyone] = [new Set(indexes), [...this.#compressed.keys()]];
     const changes = (from: Sum) => everyone.filter((index) => from.signers.has(index) !== signers.has(index));
-    this.#all ??= { signers: new Set(everyone), key: everyone.map((it) => this.at(it)).reduce((a, b) => a.add(b)) };
+    this.#all ??= this.#sumOfAll();
     const from = this.#last && changes(this.#last).length < changes(this.#all).length ? this.#last : this.#all;
     const change = (sum: VoteKey, it: number) => (signers.has(it) ? sum.add(this.at(it)) : sum.subtract(this.at(it)));
     this.#last = { signers, key: changes(from).reduce(change, from.key) };

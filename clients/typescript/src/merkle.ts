@@ -1,4 +1,5 @@
 import { hexToBytes } from "@noble/hashes/utils.js";
+import type { Chain } from "./chain.js";
 import { join } from "./codec.js";
 import { hash } from "./crypto.js";
 import { ensure } from "./errors.js";
@@ -47,9 +48,14 @@ export function sharedNodes(): typeof node {
   return (left, right) => known.get(left + right) ?? known.set(left + right, node(left, right)).get(left + right)!;
 }
 
-export function checkInclusion({ transfer, index, path, block: { header } }: Receipt, parent = node): void {
+export function checkInclusion(
+  chain: Chain,
+  { transfer, index, path, block: { header } }: Receipt,
+  parent = node,
+): void {
   const root = climb(leaf(transfer), index, header.transfers, path, parent);
   ensure(root === header.root, "NotIncluded", "the path does not lead to the block's root");
+  chain.checkCouldHold(header, transfer.payment);
 }
 
 export function checkPage({ page, index, path, snapshot: { manifest } }: BalanceProof): void {

@@ -13,7 +13,7 @@ export interface Options {
    * stop at a refusal: it goes on to a receipt or to `Expired`. A payment that is held up for that long must be made again.
    */
   till?: boolean;
-  /** Hears of each failure that is passed over. An `Invalid` means that the validator lied. */
+  /** Hears of each failure that is passed over. An `Invalid` means that the validator lied, unless its check is `UnknownEpoch`. */
   onFailure?: (api: string, failure: Error) => void;
 }
 

@@ -1,9 +1,9 @@
 // Offline checks. Each takes untrusted JSON, and returns a checked copy or throws `Invalid`. Use the copy.
 
-import { bytesToHex, hexToBytes } from "@noble/hashes/utils.js";
+import { bytesToHex } from "@noble/hashes/utils.js";
 import { checkChain, sameBlock, type Chain } from "./chain.js";
 import { items, readObject, u64 } from "./codec.js";
-import { blsVerify, hash, VOTE_TAG } from "./crypto.js";
+import { hash } from "./crypto.js";
 import { ensure } from "./errors.js";
 import { Address, BalanceProof, Certificate, FinalityProof, Hash, Header, Manifest, Receipt } from "./formats.js";
 import { Transfer, Vote, type Aggregate, type Block, type BlockId, type Claim, type Finality } from "./formats.js";
@@ -17,22 +17,24 @@ function requirements(claim: Claim): { percent: bigint; vote: Vote; fallback?: V
   return { percent: 60n, vote: claim };
 }
 
-function signersOf(chain: Chain, { signers }: Aggregate): number[] {
-  const bitmap = hexToBytes(signers);
-  const ids = [...Array(8 * bitmap.length).keys()].filter((id) => (bitmap[id >> 3]! >> (id & 7)) & 1);
-  const known = bitmap.at(-1) && ids.at(-1)! < chain.genesis.validators.length;
-  ensure(known, "UnknownSigner", "the signers are none, padded, or not all validators");
-  return ids;
+/** The slot of a vote or a claim. */
+export function slotOf(subject: Vote | Claim): number {
+  const content = Object.values(subject)[0] as BlockId | number;
+  return typeof content === "number" ? content : content.slot;
 }
 
-function checkStake(chain: Chain, signers: number[], percent: bigint): void {
-  const stake = [...new Set(signers)].reduce((sum, id) => sum + BigInt(chain.genesis.validators[id]!.stake), 0n);
-  ensure(stake * 100n >= chain.totalStake * percent, "TooLittleStake", `under ${percent}% of the stake signed`);
-}
-
-function checkSum(chain: Chain, signers: number[], signature: string, message: Uint8Array): void {
-  const key = chain.summedKey(signers);
-  ensure(blsVerify(signature, message, VOTE_TAG, key), "BadSignature", "the signers did not sign this on this chain");
+/** Checks that the committee of `slot` has signed each part's message, and that `percent` of it has signed some. */
+function checkSigned(chain: Chain, slot: number, percent: bigint, parts: [Aggregate, Uint8Array][]): void {
+  const { committee } = chain.epochAt(slot);
+  const signers = parts.map(([aggregate]) => {
+    const indexes = committee.signersOf(aggregate);
+    chain.ensureSigned(slot, indexes, "UnknownSigner", "the signers are none, padded, or not all validators");
+    return indexes;
+  });
+  const isEnough = committee.reaches(signers.flat(), percent);
+  chain.ensureSigned(slot, isEnough, "TooLittleStake", `under ${percent}% of the stake signed`);
+  const signed = parts.every(([{ signature }, message], at) => committee.hasSigned(signers[at]!, signature, message));
+  chain.ensureSigned(slot, signed, "BadSignature", "the signers did not sign this on this chain");
 }
 
 /** So many certificates are remembered for each chain: those of several minutes. */
@@ -44,27 +46,25 @@ export function verifyCertificate(chain: Chain, json: unknown): Certificate {
   checkChain(chain);
   const [certificate, passed] = [Certificate.read(json), passedOn.get(chain) ?? new Set<string>()];
   const whole = JSON.stringify(certificate);
-  if (passed.has(whole)) return certificate;
+  // A pass by the latest committee says nothing once the slot is known to be another's.
+  const key = chain.epochAt(slotOf(certificate.claim)).committee.id + whole;
+  if (passed.has(key)) return certificate;
   checkCertificate(chain, certificate);
   if (passed.size >= MOST_PASSED) passed.delete(passed.values().next().value!);
-  passedOn.set(chain, passed.add(whole));
+  passedOn.set(chain, passed.add(key));
   return certificate;
 }
 
 function checkCertificate(chain: Chain, certificate: Certificate): void {
   const { percent, vote, fallback } = requirements(certificate.claim);
   ensure(fallback || !certificate.fallback_votes, "WrongCertificate", "this claim takes no fallback votes");
-  const part = (aggregate: Aggregate | null, vote?: Vote) =>
-    aggregate && vote ? [{ vote, signature: aggregate.signature, signers: signersOf(chain, aggregate) }] : [];
-  const parts = [...part(certificate.votes, vote), ...part(certificate.fallback_votes, fallback)];
-
-  const voters = parts.flatMap(({ signers }) => signers);
-  checkStake(chain, voters, percent);
-  for (const { vote, signature, signers } of parts)
-    checkSum(chain, signers, signature, chain.message("vote", Vote.bytes(vote)));
+  const slot = slotOf(certificate.claim);
+  const part = (aggregate: Aggregate | null, vote?: Vote): [Aggregate, Uint8Array][] =>
+    aggregate && vote ? [[aggregate, chain.message("vote", Vote.bytes(vote), slot)]] : [];
+  checkSigned(chain, slot, percent, [...part(certificate.votes, vote), ...part(certificate.fallback_votes, fallback)]);
 }
 
-function claimedFinal(finality: Finality): { block: BlockId; certificates: Certificate[] } {
+export function claimedFinal(finality: Finality): { block: BlockId; certificates: Certificate[] } {
   if ("one_round" in finality) {
     const { claim } = finality.one_round;
     ensure("fast_final" in claim, "WrongCertificate", "one round takes a fast_final certificate");
@@ -105,6 +105,7 @@ export function* checkProof(chain: Chain, json: unknown): Steps<FinalityProof> {
     yield;
   }
   proof.descendants.reverse();
+  for (const each of [proof.header, ...proof.descendants]) chain.checkPlace(each);
   return proof;
 }
 
@@ -125,7 +126,7 @@ export function* checkReceipt(chain: Chain, json: unknown, awaitedId?: string): 
   const receipt = Receipt.read({ ...fields, block: outline(fields.block) });
   const id = chain.transferId(receipt.transfer.payment);
   ensure(awaitedId === undefined || id === Hash.read(awaitedId), "WrongTransfer", `this receipt is for transfer ${id}`);
-  checkInclusion(receipt);
+  checkInclusion(chain, receipt);
   return { ...receipt, block: yield* checkProof(chain, fields.block) };
 }
 
@@ -142,6 +143,7 @@ export function* checkBlock(chain: Chain, height: number, json: unknown): Steps<
   const transfers: Transfer[] = [];
   for (const transfer of unread) yield void transfers.push(Transfer.read(transfer));
   rule((yield* growTree(transfers)).root === proof.header.root);
+  for (const { payment } of transfers) chain.checkCouldHold(proof.header, payment);
   return { proof, transfers };
 }
 
@@ -181,10 +183,9 @@ export function verifyBalance(chain: Chain, address: string, json: unknown): Pro
   );
 
   const { manifest, attested } = proof.snapshot;
-  const signers = signersOf(chain, attested);
-  checkStake(chain, signers, 60n);
-  const digest = hash(chain.message("snapshot", Manifest.bytes(manifest)));
-  checkSum(chain, signers, attested.signature, chain.message("attestation", Hash.bytes(digest)));
+  const [{ slot }, digest] = [manifest.header, hash(chain.message("snapshot", Manifest.bytes(manifest)))];
+  chain.checkPlace(manifest.header);
+  checkSigned(chain, slot, 60n, [[attested, chain.message("attestation", Hash.bytes(digest), slot)]]);
   const balance = BigInt(accounts.find((account) => account.address === wanted)?.balance ?? 0);
   return { balance, height: manifest.header.height, proof };
 }

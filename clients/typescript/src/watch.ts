@@ -78,7 +78,7 @@ export class Watchlist {
       const { sender, receiver } = receipt.transfer.payment;
       const isWatched = this.addresses.has(sender) || this.addresses.has(receiver);
       ensure(isWatched, "WrongTransfer", "a transfer is of no watched account");
-      checkInclusion(receipt, nodes);
+      checkInclusion(this.tip.chain, receipt, nodes);
       const place = order(`${header.height}.${receipt.index}`);
       ensure(place >= least, "WrongTransfer", "a transfer is repeated, or out of order");
       least = place + 1n;

@@ -29,3 +29,12 @@ export async function fails(work: () => unknown, name: string, what = ""): Promi
   }
   throw new Error(`${what}: succeeded, expected ${name}`);
 }
+
+/** Holds `verify` to a list of test vectors. */
+export async function cases(list: any[], verify: (input: any) => unknown): Promise<void> {
+  equal(list.length > 0, true, "there are cases");
+  for (const { name, input, valid, result, error } of list) {
+    if (valid) equal(verify(input) ?? null, result ?? null, name);
+    else await fails(() => verify(input), error, name);
+  }
+}

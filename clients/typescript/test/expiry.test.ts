@@ -8,7 +8,7 @@ import { hexToBytes } from "@noble/hashes/utils.js";
 import { hash } from "../src/crypto.js";
 import { Account, Chain, Client, Expired, Unanswered, type Excerpt, type Options } from "../src/index.js";
 import { readVectors, serve } from "./harness.js";
-import { fastFinal } from "./vectors.js";
+import { fastFinal } from "./secrets.js";
 
 const vectors = await readVectors();
 const chain = new Chain(vectors.genesis, vectors.chain_id);

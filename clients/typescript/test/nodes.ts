@@ -5,7 +5,7 @@ import type { TestContext } from "node:test";
 import { Account, Chain, type FinalityProof, type Receipt } from "../src/index.js";
 import { leaf } from "../src/merkle.js";
 import { readVectors, serve } from "./harness.js";
-import { fastFinal } from "./vectors.js";
+import { fastFinal } from "./secrets.js";
 
 const vectors = await readVectors();
 export const chain = new Chain(vectors.genesis, vectors.chain_id);

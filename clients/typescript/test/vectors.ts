@@ -1,48 +1,24 @@
 // Every case of docs/vectors.json.
 
 import { bls12_381 as bls } from "@noble/curves/bls12-381.js";
-import { bytesToNumberBE } from "@noble/curves/utils.js";
-import { hkdf } from "@noble/hashes/hkdf.js";
 import { sha256 } from "@noble/hashes/sha2.js";
 import { bytesToHex as hex, hexToBytes, utf8ToBytes } from "@noble/hashes/utils.js";
-import { join, u64 } from "../src/codec.js";
+import { join } from "../src/codec.js";
 import { blsVerify, edVerify, hash, VOTE_TAG } from "../src/crypto.js";
 import { Finality, Genesis, Header, Payment, SliceHeader, Transfer, UnprovenEntry, Vote } from "../src/formats.js";
 import { Account, Chain, verifyCertificate, verifyEvidence, verifyReceipt, verifySlot } from "../src/index.js";
-import { addressOf, Client, keyOf, timeBounds, verifyBalance, verifyExcerpt, type BlockId } from "../src/index.js";
+import { addressOf, Client, keyOf, timeBounds, verifyBalance, verifyExcerpt } from "../src/index.js";
 import { growTree, leaf } from "../src/merkle.js";
 import { atOnce } from "../src/steps.js";
-import { equal, fails, type Suite } from "./expect.js";
-
-async function cases(list: any[], verify: (input: any) => unknown): Promise<void> {
-  equal(list.length > 0, true, "there are cases");
-  for (const { name, input, valid, result, error } of list) {
-    if (valid) equal(verify(input) ?? null, result, name);
-    else await fails(() => verify(input), error, name);
-  }
-}
-
-function blsKeyGen(material: Uint8Array): bigint {
-  const salt = sha256(utf8ToBytes("BLS-SIG-KEYGEN-SALT-"));
-  const wide = hkdf(sha256, join([material, Uint8Array.of(0)]), salt, Uint8Array.of(0, 48), 48);
-  return bytesToNumberBE(wide) % bls.fields.Fr.ORDER;
-}
-
-/** A certificate from all the validators of the vectors' chain, whose secrets are public. */
-export function fastFinal(chain: Chain, block: BlockId): Finality {
-  const secrets = chain.genesis.validators.map((_, id) => {
-    const seed = sha256(join([utf8ToBytes("validator"), u64.bytes(id)]));
-    return blsKeyGen(sha256(join([utf8ToBytes("tidewater/key/vote"), seed])));
-  });
-  const point = bls.shortSignatures.hash(chain.message("vote", Vote.bytes({ notar: block })), VOTE_TAG);
-  const signature = point.multiply(secrets.reduce((a, b) => bls.fields.Fr.add(a, b))).toHex(false);
-  return { one_round: { claim: { fast_final: block }, votes: { signers: "ff03", signature }, fallback_votes: null } };
-}
+import { epochSuite } from "./epochs.js";
+import { cases, equal, fails, type Suite } from "./expect.js";
+import { blsKeyGen } from "./secrets.js";
 
 export function vectorSuite(vectors: any): Suite {
   const { genesis, keys } = vectors;
   const chain = new Chain(genesis);
   return {
+    ...epochSuite(vectors),
     keys() {
       const secret = (role: string) =>
         sha256(join([utf8ToBytes(`tidewater/key/${role}`), hexToBytes(keys.validator_seed)]));

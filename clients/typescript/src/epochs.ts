@@ -1,0 +1,106 @@
+// How a chain learns of epochs: from the proof of one change, or from an epochs file. What fails changes nothing.
+
+import { equalBytes } from "@noble/curves/utils.js";
+import { bytesToHex, isBytes, utf8ToBytes } from "@noble/hashes/utils.js";
+import { checkChain, epochOf, kindOf, sameBlock, type Chain, type Epoch } from "./chain.js";
+import { Input, join } from "./codec.js";
+import { hash } from "./crypto.js";
+import { attempt, ensure, Invalid } from "./errors.js";
+import { EpochChange, EpochChangeProof, Hash, type Header } from "./formats.js";
+import { applyProposal, checkApprovals } from "./proposal.js";
+import { claimedFinal, verifyCertificate, verifyProof } from "./verify.js";
+
+const MAGIC = utf8ToBytes("tidewater/epochs");
+const ACTIVATION_DELAY_WINDOWS = 4;
+
+const hashOf = (chain: Chain, change: EpochChange): Hash => hash(chain.message("change", EpochChange.bytes(change)));
+
+/** The height of the boundary block that a reconfiguration block at `height` fixes. */
+function boundaryAfter(chain: Chain, height: number): number {
+  const { replay_window } = chain.genesis.parameters;
+  const interval = Math.min(Math.max(2 * Math.floor(replay_window / 4), 4), 128);
+  const roundUp = (blocks: number) => Math.ceil(blocks / interval) * interval;
+  return roundUp(height) + roundUp(ACTIVATION_DELAY_WINDOWS * replay_window);
+}
+
+function checkAnnouncement(chain: Chain, { change, block }: EpochChangeProof, id: Hash, isTrusted: boolean): void {
+  const rule = (holds: unknown) => ensure(holds, "WrongBlock", "the block does not announce that epoch change");
+  const isBefore = ({ slot }: Header) => epochOf(slot) + 1 === change.epoch;
+  const { header, finality } = "suffix" in block ? block.suffix : block.reconfiguration;
+  if ("suffix" in block) {
+    rule(kindOf(header) === "suffix" && header.register === id && isBefore(header));
+    const claimed = attempt(() => claimedFinal(finality));
+    rule(header.height === change.boundary_height && claimed && sameBlock(claimed.block, chain.blockId(header)));
+    if (!isTrusted) for (const certificate of claimed!.certificates) verifyCertificate(chain, certificate);
+  } else {
+    const [{ expires }, certified] = [change.approved.proposal, block.reconfiguration.descendants.at(-1) ?? header];
+    ensure(header.height <= BigInt(expires), "Expired", `the proposal expired at height ${expires}`);
+    rule(kindOf(header) === "reconfiguration" && header.register === id && isBefore(header));
+    rule(change.boundary_height === boundaryAfter(chain, header.height));
+    rule(isBefore(certified) && certified.height <= change.boundary_height);
+    if (!isTrusted) verifyProof(chain, block.reconfiguration);
+  }
+}
+
+/** The epoch that `proof` begins. If it `isTrusted`, all is checked but the signatures. */
+function epochFrom(chain: Chain, proof: EpochChangeProof, isTrusted: boolean): Epoch {
+  const { epoch: number, boundary_height, approved } = proof.change;
+  const [before, id] = [chain.epochs[number - 1], hashOf(chain, proof.change)];
+  ensure(before, "Gap", `the change to epoch ${number} follows no known epoch; add the earlier changes first`);
+  checkAnnouncement(chain, proof, id, isTrusted);
+  const coming = applyProposal(chain, before, approved.proposal, id);
+  if (!isTrusted) checkApprovals(chain, approved, before.committee, coming.committee);
+  ensure(boundary_height >= before.firstHeight, "WrongBlock", "the epoch would end before it began");
+  return { number, hash: id, firstHeight: boundary_height + 1, ...coming, proof };
+}
+
+/** Checks the JSON of an epoch change proof, and adds the epoch that it begins. Says whether that is new. */
+export const extendChain = (chain: Chain, json: unknown): boolean =>
+  checkChain(chain).addEpoch(epochFrom(chain, EpochChangeProof.read(json), false));
+
+function parse(chain: Chain, file: Uint8Array): EpochChangeProof[] {
+  ensure(isBytes(file), "Malformed", "an epochs file is a Uint8Array");
+  const input = new Input(file);
+  const chainId = attempt(() => equalBytes(input.take(MAGIC.length), MAGIC) && bytesToHex(input.take(32)));
+  ensure(chainId, "NotOne", "this is not an epochs file");
+  ensure(chainId === chain.id, "OtherChain", `this is the epochs file of another chain, ${chainId}`);
+  const proofs: EpochChangeProof[] = [];
+  while (input.left > 0) {
+    const proof = attempt(() => EpochChangeProof.read(EpochChangeProof.decode!(input)));
+    const cause = "the epochs file is damaged or cut short, or needs a newer client";
+    ensure(proof, "Damaged", `the change to epoch ${proofs.length + 1} cannot be read: ${cause}`);
+    proofs.push(proof);
+  }
+  return proofs;
+}
+
+/**
+ * Adds all the epochs of a file, or none. The file must reach the `trusted` hash, which is some epoch's. That vouches for
+ * every change up to there, so their signatures are not checked, and keys that had retired by then can forge no other.
+ */
+export function readEpochs(chain: Chain, file: Uint8Array, trusted?: string): void {
+  const proofs = parse(checkChain(chain), file);
+  const hashes = [chain.id, ...proofs.map(({ change }) => hashOf(chain, change))];
+  const vouched = trusted === undefined ? 0 : hashes.indexOf(Hash.read(trusted));
+  ensure(vouched >= 0, "Untrusted", `the epochs file does not reach the trusted hash: it is behind, or forged`);
+  const trial = chain.atGenesis();
+  for (const [place, proof] of proofs.entries()) {
+    const number = place + 1;
+    const isKnown = JSON.stringify(chain.epochs[number]?.proof) === JSON.stringify(proof);
+    try {
+      ensure(proof.change.epoch === number, "Gap", `found the change to epoch ${proof.change.epoch}`);
+      trial.addEpoch(epochFrom(trial, proof, isKnown || number <= vouched));
+    } catch (error) {
+      if (error instanceof Invalid) error.message += `, in change ${number} of the epochs file`;
+      throw error;
+    }
+  }
+  // A rival comes before anything that is new.
+  for (const epoch of trial.epochs) chain.addEpoch(epoch);
+}
+
+/** The epochs file of all that `chain` knows. Keep it, and only ever extend it. */
+export function epochsFile(chain: Chain): Uint8Array {
+  const proofs = checkChain(chain).epochs.flatMap(({ proof }) => (proof ? [EpochChangeProof.bytes(proof)] : []));
+  return join([MAGIC, Hash.bytes(chain.id), ...proofs]);
+}

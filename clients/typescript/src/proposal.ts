@@ -1,0 +1,119 @@
+// What a proposal does to an epoch's committee and parameters, and whether it is approved.
+
+import type { Chain, Epoch, EpochParameters } from "./chain.js";
+import { Committee, indexesIn, MAX_VALIDATORS } from "./committee.js";
+import { hash } from "./crypto.js";
+import { ensure } from "./errors.js";
+import { Hash, Proposal, type ApprovedProposal, type Entry } from "./formats.js";
+
+const MAX_PROPOSAL_BYTES = 128 << 10;
+
+function entriesOf({ changes }: Proposal): Entry[] {
+  return changes.flatMap((it) => ("admit" in it ? it.admit.entry : "replace_keys" in it ? it.replace_keys.entry : []));
+}
+
+function checkConflicts({ changes }: Proposal, present: Committee): void {
+  const [members, alreadySet] = [new Set(present.seats.map(({ member }) => member)), new Set<string>()];
+  function setOnce(what: string): void {
+    ensure(!alreadySet.has(what), "Conflict", `the proposal sets ${what} twice`);
+    alreadySet.add(what);
+  }
+  for (const change of changes) {
+    if ("set" in change) setOnce(Object.keys(change.set)[0]!);
+    if ("set" in change || "admit" in change) continue;
+    const { member } = "set_stake" in change ? change.set_stake : change.replace_keys;
+    ensure(members.has(member), "UnknownMember", `member ${member} is not in the committee`);
+    if ("set_stake" in change) setOnce(`the stake of member ${member}`);
+    if ("replace_keys" in change || change.set_stake.stake === 0) setOnce(`the keys of member ${member}`);
+  }
+}
+
+function checkKeys(chain: Chain, epoch: Epoch, entries: Entry[]): void {
+  if (!entries.length) return;
+  const keysOf = (entry: Entry) => [entry.vote_key, entry.slice_key, entry.link_key];
+  const used = new Set(epoch.committee.seats.flatMap(({ entry }) => keysOf(entry)));
+  for (const { proof } of chain.epochs.slice(0, epoch.number + 1)) {
+    const added = proof ? entriesOf(proof.change.approved.proposal) : chain.genesis.validators.map((it) => it.entry);
+    for (const { vote_key } of added) used.add(vote_key);
+  }
+  for (const key of entries.flatMap(keysOf)) {
+    ensure(!used.has(key), "UsedKey", "an entry has a key that is or was in use");
+    used.add(key);
+  }
+}
+
+function committeeAfter({ changes }: Proposal, present: Committee, id: Hash): Committee {
+  // A map keeps its order, which is that of member numbers.
+  const byMember = new Map(present.seats.map((seat) => [seat.member, seat]));
+  const unused = { ...present.unused, freed: [...present.unused.freed] };
+  function takeIndex(): number {
+    const index = unused.index < MAX_VALIDATORS ? unused.index++ : unused.freed.shift();
+    ensure(index !== undefined, "Members", "a committee can have at most 2,048 members together with the one before");
+    return index;
+  }
+  for (const change of changes) {
+    if ("admit" in change) {
+      ensure(change.admit.stake > 0, "Stake", "every new member needs some stake");
+      const member = unused.member++;
+      byMember.set(member, { ...change.admit, member, index: takeIndex() });
+    } else if ("replace_keys" in change) {
+      const { member, entry } = change.replace_keys;
+      byMember.set(member, { ...byMember.get(member)!, entry, index: takeIndex() });
+    } else if ("set_stake" in change) {
+      const { member, stake } = change.set_stake;
+      byMember.set(member, { ...byMember.get(member)!, stake });
+    }
+  }
+  const seats = [...byMember.values()].filter(({ stake }) => stake > 0);
+  ensure(seats.length > 0, "Members", "a committee needs at least one member");
+  const isSame =
+    seats.length === present.seats.length && seats.every((it) => present.seat(it.index)?.stake === it.stake);
+  if (isSame) return present;
+  const kept = new Set(seats.map(({ index }) => index));
+  const gone = present.seats.map(({ index }) => index).filter((index) => !kept.has(index));
+  unused.freed.push(...gone.sort((a, b) => a - b));
+  const coming = new Committee(id, seats, unused, present);
+  ensure(coming.totalStake < 2n ** 53n, "Stake", "the total stake must be below 2^53");
+  return coming;
+}
+
+function parametersAfter({ changes }: Proposal, present: EpochParameters): EpochParameters {
+  const coming = changes.reduce((sum, change) => ("set" in change ? { ...sum, ...change.set } : sum), present);
+  const { protocol, block_transfers: limit } = coming;
+  ensure(protocol <= 2, "NewProtocol", `the proposal sets protocol version ${protocol}; upgrade this client`);
+  ensure(protocol >= Math.max(2, present.protocol), "OldProtocol", "the protocol must be at least 2, and cannot fall");
+  ensure(limit >= 250 && limit <= 100_000, "BlockLimit", "block_transfers must be from 250 to 100,000");
+  return coming;
+}
+
+/** What follows `epoch` if `proposal` ends it. The committee gets the new `id` only if a key or a stake changes. */
+export function applyProposal(
+  chain: Chain,
+  epoch: Epoch,
+  proposal: Proposal,
+  id: Hash,
+): Pick<Epoch, "committee" | "parameters"> {
+  ensure(proposal.previous === epoch.hash, "WrongEpoch", `the proposal does not follow epoch ${epoch.number}`);
+  const fits = proposal.changes.length > 0 && Proposal.bytes(proposal).length <= MAX_PROPOSAL_BYTES;
+  ensure(fits, "Size", "a proposal must hold at least one change, and at most 131,072 bytes");
+  checkConflicts(proposal, epoch.committee);
+  checkKeys(chain, epoch, entriesOf(proposal));
+  const committee = committeeAfter(proposal, epoch.committee, id);
+  return { committee, parameters: parametersAfter(proposal, epoch.parameters) };
+}
+
+export function checkApprovals(chain: Chain, approved: ApprovedProposal, present: Committee, coming: Committee): void {
+  const message = chain.message(
+    "approval",
+    Hash.bytes(hash(chain.message("proposal", Proposal.bytes(approved.proposal)))),
+  );
+  for (const [committee, sum, tooFew, which] of [
+    [present, approved.present, "FewPresent", "present"],
+    [coming, approved.coming, "FewComing", "coming"],
+  ] as const) {
+    ensure(committee.reaches(indexesIn(sum), 60n), tooFew, `under 60% of the ${which} stake has approved the proposal`);
+    const signers = committee.signersOf(sum);
+    const signed = signers && committee.hasSigned(signers, sum.signature, message);
+    ensure(signed, "BadApprovals", "the approvals are forged or damaged, or are of another proposal");
+  }
+}
