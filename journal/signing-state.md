@@ -58,6 +58,7 @@ A height cannot tell a straggler after a restart of all from one who is quickly 
 | **Resume at once only if over 40% say that they are starting, and say so for a window's time after resuming** | Chosen. No message changes. Barriers, and validators with no log, still get the plain answer |
 
 A restart of all costs what it did. A quick return to a healthy chain sits out the fence, as in 0.1.0. One that is needed because others are down waits a round trip more, and one that is needed because liars say that they vote waits `standstill`.
+That wait at first counted only from the start, and a stretch that was long already then took 2.02 s to end, in one of a test's six seeds. So four blocks that are certified and not final count as a standstill too.
 **Still wider than 0.1.0:** any 1.1 s with nothing final makes an anchored log resume, and one dead or lying leader can bring that about.
 
 Two more faults were found by reading, and have unit tests only.
@@ -82,3 +83,7 @@ One run each on `0b131854`, on three cores that other work shared. **B5 is still
 | `cut-off` | 6.56 s | Catching up, while a build shared its cores. D46 broke too |
 
 What is left of a restart of all is mostly the replay, which checkpoints bound.
+A start on a log of 100,000 transfers and no checkpoint took about 200 ms of processor time, by one profile. A quarter of the samples were in the two hash functions, and no other function had over 3%. Nine such starts on three cores explain most of that second.
+Replay builds each block's tree and register again, though the log's checksums cover the bytes. Leaving that out has not been tried.
+
+**Beside 0.1.0.** Four real validators of `bdeef6a8`, with no load, were killed 195 times in 200 s, alone, in pairs and all at once, and changed release 62 times. Waiting validators were confirmed. None held evidence afterwards, and all voted at one height.
