@@ -87,3 +87,15 @@ A start on a log of 100,000 transfers and no checkpoint took about 200 ms of pro
 Replay builds each block's tree and register again, though the log's checksums cover the bytes. Leaving that out has not been tried.
 
 **Beside 0.1.0.** Four real validators of `bdeef6a8`, with no load, were killed 195 times in 200 s, alone, in pairs and all at once, and changed release 62 times. Waiting validators were confirmed. None held evidence afterwards, and all voted at one height.
+
+## The check on `7e39afff`
+
+One run each, on three cores. B5 held in `reboots`, and broke in these. None is mended.
+
+| scenario | the slowest slot | why |
+|---|---|---|
+| `kill-all` | 2.83 s | One slot, which was open across two restarts of all, 1.8 s apart. Only three of nine had resumed before the second. The last process was up over 0.6 s after the first |
+| `split` | 2.20 s | A lying leader's slot, which took 2.16 s at the first to know |
+| `pauses` | 4.84 s | After its pause of 45 s, a validator spent 2.8 s executing and voting on about 45 old slots, in order, presumably from datagrams that had queued for it. Only then did it see a current certificate. The snapshot took 1.4 s more, and the last blocks 0.7 s |
+
+For `pauses`, the lead is to drop what has waited in the socket for longer than a stall, so that the newest certificate is seen first.
