@@ -39,6 +39,22 @@ impl Watchlist {
         Ok(Self { id, addresses: keys.into_iter().map(Address).collect() })
     }
 
+    /// The addresses in a body of `POST /v1/watchlists`, or what is wrong with it.
+    pub fn read_addresses(body: &[u8], is_binary: bool) -> Result<Vec<Address>, String> {
+        match (is_binary, body.as_chunks()) {
+            (true, (keys, [])) => Ok(keys.iter().copied().map(Address).collect()),
+            (true, _) => Err("each address takes 32 bytes".into()),
+            (false, _) => {
+                let text = str::from_utf8(body).map_err(|_| "the list is not UTF-8 text")?;
+                let words = text.split(|it: char| !it.is_alphanumeric()).filter(|it| !it.is_empty());
+                let read = |(number, word): (u32, &str)| {
+                    word.parse().map_err(|error| format!("item {number} of the list: {error}"))
+                };
+                (1..).zip(words).map(read).collect()
+            }
+        }
+    }
+
     /// Its id and its size.
     pub fn summary(&self) -> WatchlistSummary {
         WatchlistSummary { id: self.id, addresses: self.addresses.len() as u32 }

@@ -144,6 +144,18 @@ pub fn config(bytes: &[u8]) -> bool {
     true
 }
 
+/// The addresses that a client asks a follower to watch, as text and as bytes. Both forms of a list have one id.
+pub fn watchlist(bytes: &[u8]) -> bool {
+    let read = |bytes: &[u8], is_binary| {
+        api::Watchlist::new(api::Watchlist::read_addresses(bytes, is_binary).ok()?).ok()
+    };
+    let lists = [false, true].map(|is_binary| read(bytes, is_binary));
+    for list in lists.iter().flatten() {
+        assert_eq!(read(&list.to_bytes(), true).map(|it| it.summary()), Some(list.summary()));
+    }
+    lists.iter().any(Option::is_some)
+}
+
 /// Anything on a validator's disk.
 pub fn store(bytes: &[u8]) -> bool {
     tidewater_store::fuzz::decode(bytes) > 0

@@ -9,7 +9,7 @@ use rand_chacha::ChaCha8Rng;
 use serde_json::{Value, json};
 use tidewater_api::{Code, FinalBlock, Problem};
 use tidewater_chain::testing::{TestChain, TestNumbering};
-use tidewater_chain::{Header, Receipt, Transfer};
+use tidewater_chain::{Address, Header, Receipt, Transfer};
 use tidewater_ledger::Ledger;
 use tidewater_node::Config;
 use tidewater_rotor::Packer;
@@ -103,6 +103,15 @@ pub(crate) fn configs() -> Vec<Vec<u8>> {
     let full = Config { listen: Some(([0; 16], 8600).into()), workers: Some(2), ..Config::default() };
     let settings = full.render().lines().filter(|line| !line.starts_with('#')).collect::<Vec<_>>().join("\n");
     vec![Config::default().render().into_bytes(), settings.into_bytes()]
+}
+
+pub(crate) fn watchlists() -> Vec<Vec<u8>> {
+    let [one, two] = [1, 2].map(|byte| Address([byte; 32]));
+    vec![
+        format!("{one}\r\n{two}\r\n").into_bytes(),
+        json!([one, two]).to_string().into_bytes(),
+        [one.0, two.0].concat(),
+    ]
 }
 
 /// The files of a new data folder, and some entries of a log.

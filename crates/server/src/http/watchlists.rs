@@ -156,18 +156,7 @@ fn too_large() -> Problem {
 
 fn parse(bytes: &[u8], is_binary: bool) -> Result<Watchlist, Problem> {
     let malformed = |detail: String| Problem::new(Code::Malformed, detail);
-    let addresses = match (is_binary, bytes.as_chunks()) {
-        (true, (keys, [])) => keys.iter().copied().map(Address).collect(),
-        (true, _) => return Err(malformed("each address takes 32 bytes".into())),
-        (false, _) => {
-            let text = str::from_utf8(bytes).map_err(|_| malformed("the list is not UTF-8 text".into()))?;
-            let words = text.split(|it: char| !it.is_alphanumeric()).filter(|it| !it.is_empty());
-            let read = |(number, word): (u32, &str)| {
-                word.parse().map_err(|error| malformed(format!("item {number} of the list: {error}")))
-            };
-            (1..).zip(words).map(read).collect::<Result<_, _>>()?
-        }
-    };
+    let addresses = Watchlist::read_addresses(bytes, is_binary).map_err(malformed)?;
     Watchlist::new(addresses).map_err(|bad| if bad.0 == 0 { malformed(bad.to_string()) } else { too_large() })
 }
 
