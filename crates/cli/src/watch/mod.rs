@@ -2,8 +2,10 @@
 
 mod cursor;
 
+use std::fs::{self, File};
 use std::io::{self, Write};
 use std::num::NonZeroUsize;
+use std::os::unix::fs::FileExt;
 use std::path::PathBuf;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
@@ -110,6 +112,9 @@ impl Watch {
         let addresses = if count == 1 { "address" } else { "addresses" };
         out.waiting(&format!("Watching {count} {addresses} from position {from}."));
 
+        if webhook.is_none() && has_torn_line().unwrap_or(false) {
+            io::stdout().write_all(b"\n").context("cannot write to standard output")?;
+        }
         let (delivered, unsaved) = watch::channel(from);
         let mut saver = tokio::spawn(keep_saving(cursor, unsaved));
         let courier = Courier { client, list, webhook, batch: self.batch.get(), out };
@@ -125,6 +130,18 @@ impl Watch {
         let secret = files::read_text(path)?.parse().with_context(|| path.display().to_string())?;
         Ok(Some(Webhook::new(url, secret)?))
     }
+}
+
+/// Whether stdout is a file that ends within a line, as after a power cut or on a full disk. The next payment would be joined
+/// to that line, and be lost with it.
+fn has_torn_line() -> io::Result<bool> {
+    // Stdout itself is open only for writing.
+    let (path, mut last) = ("/dev/stdout", [b'\n']);
+    let found = fs::metadata(path)?;
+    if found.is_file() && found.len() > 0 {
+        File::open(path)?.read_exact_at(&mut last, found.len() - 1)?;
+    }
+    Ok(last != [b'\n'])
 }
 
 /// Saves the latest position until there are no more. No payment waits for the disk.

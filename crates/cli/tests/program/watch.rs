@@ -9,7 +9,7 @@ use parking_lot::Mutex;
 use serde_json::Value;
 use tidewater_client::WebhookSecret;
 
-use crate::common::{Folder, eventually, free_ports};
+use crate::common::{Folder, Process, eventually, free_ports};
 
 const SECRET: &str = "whsec_AAECAwQFBgcICQoLDA0ODxAREhMUFRYX";
 const PAYMENTS: usize = 40;
@@ -71,6 +71,14 @@ async fn a_webhook_gets_every_payment_in_order_across_kills_and_a_statement_find
         eventually("more arrive", || distinct().len() >= count);
     }
     folder.fails(&format!("watch shops.csv {validator}"), &["Name a follower"]);
+
+    // A power cut has left half a line in the file that it appends to.
+    folder.write("payments.jsonl", r#"{"id":"#);
+    let file = std::fs::File::options().append(true).open(folder.path("payments.jsonl")).unwrap();
+    let mut appending = folder.command(&format!("watch shops.csv {follower} --from 1 --json"));
+    let _appending = Process(appending.stdout(file).spawn().unwrap());
+    let whole = || folder.read("payments.jsonl").lines().flat_map(serde_json::from_str::<Value>).count();
+    eventually("each payment has a line of its own", || whole() == PAYMENTS);
 
     let statement = |options: &str| {
         let csv = folder.ok(&format!("statement {shop} {follower} --csv {options}"));
