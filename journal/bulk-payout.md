@@ -25,9 +25,30 @@ A million took 64 s and 254 MB, beside one validator, and left 2.2 GB of receipt
 One run of 200,000 lines paid 2,000 addresses, unevenly and with many equal lines, on a chain with a replay window of 24 blocks. The journal's disk filled up first. Then the program was killed 29 times, often with a second copy beside it,
 and sometimes after the validator had been paused or killed. 9,650 transfers were proven to have expired and were signed again. Every address ended with the right balance, and every line with its own id.
 
+## A journal from a backup
+
+A journal that loses only its last steps cannot be told from one that never had them, and it paid the later lines again. So a resumed run now searches the chain for the lines that seem unpaid. Only the last option was built.
+
+| option | why, or why not |
+|---|---|
+| A mark outside the folder, or its inode | A machine's snapshot restores those too, and a move would look like a restore. It could refuse, but not mend. |
+| Compare the sender's balance with the journal's | One request, but a refill hides the loss, and any other payment looks like one. |
+| Sign every line in the first step | It covers a backup taken during a run. The likely backup is taken between two runs. |
+| Put last heights on a grid, and look up each possible id of the next line | Thousands of look-ups for each day, and it misses if that one line expired. |
+| **Search the sender's transfers since the last step** | It finds each line with its receipt. The price is paid by every late rerun: a statement, or all the blocks of the pause. |
+
+A payout of 40,000 lines was finished, and its journal was then put back as it had been after its first batch was signed. The next run paid 53.8 million units again, of 60 million, and exited with 0.
+With the search it stops in 1.2 s, and `--restored yes` ends in 1.6 s with nothing paid twice. That is one run each, on an idle devnet. The search was not timed on full blocks: the guide's figure is from a validator's default limit on serving them.
+
+A match stops the run by default, because the same address, amount and reference may be the next month's payment. Until the search has ended, the results call no line `unpaid`.
+
+Three more faults came from following the guide. A file that was sorted in place after a kill left no way to finish, so the journal keeps a copy of the rows. Unpaid rows copied from the results were paid with
+the apostrophe in their references. And a spreadsheet saves the rows that a filter hides, so rows whose outcome is `paid` or `undecided` are now refused.
+
 ## What is open
 
 - Power cuts are reasoned about, and were not tested.
-- A journal that loses only its last steps, as by a restore from a backup, cannot be told from one that never had them.
+- A backup from before the first step is a new journal, and pays everything again.
+- The search for a restored journal's transfers saves no progress, and without a follower it reads every block of the pause.
 - After a late restart, many expired lines wait for the window's blocks to be read, and each batch reads them for itself.
 - TypeScript pays about 200 a second in Chromium, for it checks each signature twice, in JavaScript.

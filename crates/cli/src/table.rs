@@ -112,6 +112,8 @@ struct Columns {
     address: usize,
     amount: usize,
     reference: Option<usize>,
+    /// A payout's results have this, and their unpaid rows may be paid anew.
+    outcome: Option<usize>,
     /// No column from here on has a name.
     named: usize,
     /// The header's line, and its number of cells.
@@ -140,6 +142,7 @@ impl Columns {
             );
             return Ok(Self {
                 reference: references.first().copied(),
+                outcome: titled(&["outcome"]).first().copied().filter(|_| has_references),
                 address: addresses[0],
                 amount: amounts[0],
                 named: filled(&cells),
@@ -147,7 +150,8 @@ impl Columns {
             });
         }
         let reference = has_references.then_some(2);
-        Ok(Self { address: 0, amount: 1, reference, named: 2 + usize::from(has_references), header: None })
+        let named = 2 + usize::from(has_references);
+        Ok(Self { address: 0, amount: 1, reference, outcome: None, named, header: None })
     }
 
     fn read(&self, line: usize, cells: &StringRecord, delimiter: u8) -> Result<Option<Row>> {
@@ -166,6 +170,12 @@ impl Columns {
             "the row has no address; fill that in, or remove the row if it is a total or a note"
         );
         let address = address.parse::<Address>().with_context(|| quoted(address))?;
+        // A spreadsheet also saves the rows that a filter hides.
+        let outcome = self.outcome.map(cell).unwrap_or_default();
+        ensure!(
+            !["paid", "undecided"].contains(&outcome.to_lowercase().as_str()),
+            "its outcome is `{outcome}`, so it could be paid twice; delete every row that is not `unpaid`"
+        );
         let mut reference = self.reference.map(cell).filter(|it| !it.is_empty());
         match amount.split_once('#') {
             Some((number, _comment)) if !number.is_empty() => {
@@ -184,8 +194,7 @@ impl Columns {
             "{} may be one amount or two cells; write amounts with no separators, or make the amount the last column",
             quoted(&format!("{amount},{next}"))
         );
-        let reference =
-            reference.map(|text| parse_reference(text).with_context(|| quoted(text))).transpose()?;
+        let reference = reference.map(read_reference).transpose()?;
         Ok(Some(Row { line, address, amount: parse_amount(amount)?, reference }))
     }
 }
@@ -266,6 +275,11 @@ pub(crate) fn reference_cell(reference: &Reference) -> String {
     if is_plain && text.starts_with(char::is_alphabetic) { text } else { format!("'{text}") }
 }
 
+/// The inverse of [`reference_cell`].
+fn read_reference(cell: &str) -> Result<Reference> {
+    parse_reference(cell.strip_prefix('\'').unwrap_or(cell)).with_context(|| quoted(cell))
+}
+
 fn quoted(cell: &str) -> String {
     match cell.char_indices().nth(QUOTED_LETTERS) {
         Some((end, _)) => format!("{:?}...", &cell[..end]),
@@ -329,6 +343,24 @@ mod tests {
             assert_eq!(cell(text), format!("'{text}"));
         }
         assert_eq!(cell("a;=1"), format!("'613b3d31{}", "0".repeat(24)));
+    }
+
+    #[test]
+    fn only_the_unpaid_rows_of_results_are_read_and_their_references_are_unchanged() {
+        let address = account_key(1).address();
+        let read = |cell: &str, outcome| {
+            parse(
+                &format!("line,address,amount,reference,outcome\n7,{address},5,{cell},{outcome}"),
+                Kind::Payments,
+            )
+        };
+        for text in ["INV-1", "007", "January wages", "=1+1", "'a", "a;=1", &"1b".repeat(16)] {
+            let reference = parse_reference(text).unwrap();
+            assert_eq!(read(&reference_cell(&reference), "unpaid").unwrap()[0].reference, Some(reference));
+        }
+        for outcome in ["paid", "undecided"] {
+            assert!(format!("{:#}", read("INV-1", outcome).unwrap_err()).contains("line 2: its outcome"));
+        }
     }
 
     #[test]

@@ -4,6 +4,7 @@ use std::collections::{HashMap, HashSet};
 
 use anyhow::{Result, bail, ensure};
 use futures_util::{StreamExt, TryStreamExt, stream};
+use tidewater_api::Account;
 use tidewater_chain::Address;
 use tidewater_client::Client;
 
@@ -42,7 +43,7 @@ pub(super) fn check_rows(rows: &[Row], sender: Address) -> Result<()> {
 }
 
 /// Checks that the balances allow all of `rows`, on a node's word, and gives the sender's.
-pub(super) async fn check_funds(client: &Client, sender: Address, rows: &[&Row]) -> Result<u64> {
+pub(super) async fn check_funds(client: &Client, sender: Address, rows: &[&Row]) -> Result<Account> {
     let (account, total) = (client.balance(&sender).await?, cost(rows.iter().copied()));
     let (balance, least) = (account.balance, client.chain().genesis().parameters.least_balance);
     let Some(left) = u128::from(balance).checked_sub(total) else {
@@ -70,5 +71,5 @@ pub(super) async fn check_funds(client: &Client, sender: Address, rows: &[&Row])
         Ok(())
     };
     stream::iter(small).map(check).buffered(LOOK_UPS).try_collect::<()>().await?;
-    Ok(balance)
+    Ok(account)
 }

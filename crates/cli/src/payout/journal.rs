@@ -9,12 +9,14 @@ use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result, bail, ensure};
 use borsh::{BorshDeserialize, BorshSerialize};
-use tidewater_chain::{Address, Hash, Height, Payment, Receipt, Reference};
+use tidewater_chain::{Address, Chain, Hash, Height, Payment, Receipt, Reference};
 
 use crate::files;
-use crate::table::Row;
+use crate::table::{Row, reference_cell};
 
 const FORMAT: u16 = 1;
+/// A copy of the rows, for a user whose file has since been sorted, edited or lost.
+const ROWS_NAME: &str = "begun-with.csv";
 
 /// Where one row stands. It is signed again only after it is `Expired`, so at most one of its transfers can ever take effect.
 #[derive(Debug, Clone, Copy, PartialEq, BorshSerialize, BorshDeserialize)]
@@ -43,6 +45,8 @@ pub(super) struct Plan {
     rows: Hash,
     /// Random. It gives each row that has no reference one of its own, and tells this journal's steps from another's.
     salt: Hash,
+    /// The chain's height before anything was signed. Equal payments up to there are other payouts'.
+    begun: Height,
 }
 
 impl Plan {
@@ -56,6 +60,7 @@ impl Plan {
             sender,
             rows: rows.iter().fold(Hash::ZERO, add),
             salt: Hash(rand::random()),
+            begun: 0,
         }
     }
 }
@@ -132,8 +137,9 @@ impl Journal {
         );
         ensure!(
             found.rows == given.rows,
-            "{name} was begun with other lines, some of which may be paid. Finish it with the file as it was, and put \
-             new or unpaid lines in another file, with a journal of its own"
+            "{name} was begun with other lines, or in another order, and some may be paid. Finish it with the file \
+             as it was, or with its copy {}, and put new or unpaid lines in another file, with a journal of its own",
+            folder.join(ROWS_NAME).display()
         );
         journal.plan = found;
         for step in 1..=last {
@@ -144,6 +150,40 @@ impl Journal {
 
     pub(super) fn states(&self) -> &[State] {
         &self.states
+    }
+
+    pub(super) fn has_begun(&self) -> bool {
+        self.steps > 0
+    }
+
+    /// The lowest block that could hold a transfer which was signed after the last step that is here.
+    pub(super) fn first_unknown_height(&self, chain: &Chain) -> Height {
+        let expiry = |state: &State| match *state {
+            State::Unsigned => 0,
+            State::Signed(expires) | State::Expired(expires) | State::Paid { expires, .. } => expires,
+        };
+        let latest = self.states.iter().map(expiry).max().unwrap_or_default();
+        chain.first_height_for(latest).max(self.plan.begun.saturating_add(1))
+    }
+
+    /// Makes a new journal ready for its first step, while the chain is at `height`.
+    pub(super) fn prepare(&mut self, rows: &[Row], height: Height) -> Result<()> {
+        if self.has_begun() {
+            return Ok(());
+        }
+        self.plan.begun = height;
+        let path = self.folder.join(ROWS_NAME);
+        let write = || -> Result<()> {
+            let mut table = csv::Writer::from_path(&path)?;
+            // With the amount last, no reference can be taken for more of its digits.
+            table.write_record(["address", "reference", "amount"])?;
+            for row in rows {
+                let reference = row.reference.as_ref().map(reference_cell).unwrap_or_default();
+                table.write_record([row.address.to_string(), reference, row.amount.to_string()])?;
+            }
+            Ok(table.into_inner()?.sync_all()?)
+        };
+        write().with_context(|| format!("cannot write {}", path.display()))
     }
 
     /// The payment of the row at `place`. It follows from the journal, so it is the same transfer however often it is signed.
@@ -165,7 +205,7 @@ impl Journal {
     pub(super) fn sign(&mut self, places: &[usize], expires: Height) -> Result<()> {
         let is_free = |&place: &usize| matches!(self.states[place], State::Unsigned | State::Expired(_));
         assert!(places.iter().all(is_free), "a row that may be paid is never signed again");
-        if self.steps == 0 {
+        if !self.has_begun() {
             self.write_step(&self.plan.clone())?;
         }
         self.record(places.iter().map(|&place| (place as u32, State::Signed(expires))).collect())
@@ -273,4 +313,27 @@ fn last_step(folder: &Path) -> io::Result<Option<u32>> {
 
 fn encode(value: &impl BorshSerialize) -> Vec<u8> {
     borsh::to_vec(value).expect("writing to memory cannot fail")
+}
+
+#[test]
+fn a_step_that_is_cut_off_or_changed_anywhere_is_refused() {
+    let folder = tempfile::tempdir().unwrap();
+    let plan = Plan::new(Hash::ZERO, Address([1; 32]), &[]);
+    let mut journal = Journal::open(folder.path(), plan.clone(), 2).unwrap();
+    journal.sign(&[0, 1], 150).unwrap();
+    journal.settle(&[], &[(1, 150)]).unwrap();
+    let read = || Journal::read(folder.path(), plan.clone(), 2).map(|it| it.states);
+    for path in (0..journal.steps).map(|step| journal.step_path(step)) {
+        let whole = fs::read(&path).unwrap();
+        for at in 0..whole.len() {
+            let mut changed = whole.clone();
+            changed[at] ^= 1;
+            for bytes in [&whole[..at], &changed] {
+                fs::write(&path, bytes).unwrap();
+                assert!(read().is_err(), "{} at {at}", path.display());
+            }
+        }
+        fs::write(&path, whole).unwrap();
+    }
+    assert_eq!(read().unwrap(), [State::Signed(150), State::Expired(150)]);
 }

@@ -2,9 +2,10 @@
 
 mod checks;
 mod journal;
+mod restored;
 mod results;
 
-use std::cell::RefCell;
+use std::cell::{Cell, RefCell};
 use std::collections::HashMap;
 use std::path::PathBuf;
 
@@ -13,11 +14,12 @@ use futures_util::{StreamExt, stream};
 use indicatif::ProgressBar;
 use rayon::prelude::*;
 use serde_json::json;
-use tidewater_api::Code;
+use tidewater_api::{Account, Code};
 use tidewater_chain::{AccountKey, Height};
 use tidewater_client::{BATCH_TRANSFERS, BATCHES_IN_FLIGHT, Client, Error, Timing};
 
 use self::journal::{Journal, Plan, State};
+use self::restored::Restored;
 use crate::connection::Connection;
 use crate::failure::Failure;
 use crate::output::{Output, progress};
@@ -49,6 +51,10 @@ pub(crate) struct Payout {
     /// Make every check, and neither send nor write anything
     #[arg(long)]
     dry_run: bool,
+    /// Whether the journal was restored from a backup [default: search the chain for the lines that it calls unpaid, and
+    /// stop if one is found]
+    #[arg(long, value_name = "ANSWER", conflicts_with = "dry_run")]
+    restored: Option<Restored>,
     /// How long to wait for the outcomes of each batch [default: long enough for it to expire]
     #[arg(long, value_name = "SECONDS")]
     timeout: Option<u32>,
@@ -77,14 +83,17 @@ impl Payout {
         let journal =
             if self.dry_run { Journal::read } else { Journal::open }(&self.journal, plan, rows.len())?;
         let bar = progress("Paying", rows.len() as u64);
-        let run = Run { client, key, rows, journal: journal.into(), reasons: RefCell::default(), bar };
+        let (restored, reasons) = (self.restored, RefCell::default());
+        let is_searched = Cell::new(!journal.has_begun() || restored == Some(Restored::No));
+        let run = Run { client, key, rows, journal: journal.into(), restored, is_searched, reasons, bar };
         if self.dry_run { self.rehearse(out, &run).await } else { self.finish(out, &run).await }
     }
 
     async fn rehearse(&self, out: Output, run: &Run) -> Result<()> {
+        run.search_chain().await?;
         let (paid, undecided, unpaid) =
             (run.places(is_paid).len(), run.places(is_signed).len(), run.places(is_free));
-        let (total, balance) = (checks::cost(run.rows_at(&unpaid)), run.check_funds(&unpaid).await?);
+        let (total, balance) = (checks::cost(run.rows_at(&unpaid)), run.check_funds(&unpaid).await?.balance);
         let (lines, unpaid) = (run.rows.len(), unpaid.len());
         run.bar.finish_and_clear();
         out.show(
@@ -123,11 +132,10 @@ impl Payout {
         if !Journal::may_have_begun(&self.journal) {
             return ended;
         }
-        let chain_id = run.client.chain().id();
-        let written =
-            results::write(&path, &chain_id, &run.rows, &run.journal.borrow(), &run.reasons.borrow());
+        let written = results::write(&path, run);
         let (lines, total) = (run.rows.len(), checks::cost(&run.rows));
-        let (paid, undecided) = (run.places(is_paid).len(), run.places(is_signed).len());
+        let paid = run.places(is_paid).len();
+        let undecided = if run.is_searched.get() { run.places(is_signed).len() } else { lines - paid };
         ended.and(written).map_err(|error| {
             anyhow!(
                 "{error:#}\nOf {lines} lines, {paid} are paid, {undecided} undecided and {} unpaid. Run the same command \
@@ -163,6 +171,9 @@ struct Run {
     key: AccountKey,
     rows: Vec<Row>,
     journal: RefCell<Journal>,
+    restored: Option<Restored>,
+    /// Whether the rows that the journal calls unpaid are known to be.
+    is_searched: Cell<bool>,
     /// Why nodes declined rows, on their word.
     reasons: RefCell<HashMap<usize, Code>>,
     bar: ProgressBar,
@@ -178,19 +189,21 @@ impl Run {
         places.iter().map(|&place| &self.rows[place]).collect()
     }
 
-    async fn check_funds(&self, places: &[usize]) -> Result<u64> {
+    async fn check_funds(&self, places: &[usize]) -> Result<Account> {
         checks::check_funds(&self.client, self.key.address(), &self.rows_at(places)).await
     }
 
     async fn pay_all(&self) -> Result<()> {
         // What an earlier run signed comes first, for until it is settled the balance does not tell what can still be paid.
         self.in_batches(&self.places(is_signed), async |batch| self.send(batch).await).await?;
+        self.search_chain().await?;
         for _ in 0..ROUNDS {
             let places = self.places(is_free);
             if places.is_empty() {
                 return Ok(());
             }
-            self.check_funds(&places).await?;
+            let account = self.check_funds(&places).await?;
+            self.journal.borrow_mut().prepare(&self.rows, account.height)?;
             let sign_and_send = async |batch: &[usize]| {
                 let expires = self.client.expiry().await?;
                 self.journal.borrow_mut().sign(batch, expires)?;

@@ -1,15 +1,15 @@
 //! The table that says what became of each line. It follows from the journal, and is never read back.
 
-use std::collections::HashMap;
 use std::fs;
 use std::path::Path;
 
 use anyhow::{Context, Result};
 use tidewater_api::Code;
-use tidewater_chain::{Domain, Hash};
+use tidewater_chain::Domain;
 
-use super::journal::{Journal, State, receipts_name};
-use crate::table::{Row, reference_cell};
+use super::Run;
+use super::journal::{State, receipts_name};
+use crate::table::reference_cell;
 
 const COLUMNS: [&str; 10] = [
     "line",
@@ -24,21 +24,17 @@ const COLUMNS: [&str; 10] = [
     "receipt_line",
 ];
 
-/// Replaces the table at `path`. `reasons` are why nodes declined rows, by place.
-pub(super) fn write(
-    path: &Path,
-    chain_id: &Hash,
-    rows: &[Row],
-    journal: &Journal,
-    reasons: &HashMap<usize, Code>,
-) -> Result<()> {
+/// Replaces the table at `path`.
+pub(super) fn write(path: &Path, run: &Run) -> Result<()> {
+    let (chain_id, journal, reasons) = (run.client.chain().id(), run.journal.borrow(), run.reasons.borrow());
+    let free = if run.is_searched.get() { "unpaid" } else { "undecided" };
     let draft = path.with_extension("draft");
     let write = || -> Result<()> {
         let mut table = csv::Writer::from_path(&draft)?;
         table.write_record(COLUMNS)?;
-        for (place, (row, state)) in rows.iter().zip(journal.states()).enumerate() {
+        for (place, (row, state)) in run.rows.iter().zip(journal.states()).enumerate() {
             let (outcome, expires, receipt) = match *state {
-                State::Unsigned | State::Expired(_) => ("unpaid", None, Default::default()),
+                State::Unsigned | State::Expired(_) => (free, None, Default::default()),
                 State::Signed(expires) => ("undecided", Some(expires), Default::default()),
                 State::Paid { expires, height, step, line } => {
                     ("paid", Some(expires), [height.to_string(), receipts_name(step), line.to_string()])
@@ -52,7 +48,7 @@ pub(super) fn write(
                 row.reference.as_ref().map(reference_cell).unwrap_or_default(),
                 outcome.to_owned(),
                 reasons.get(&place).map(Code::to_string).unwrap_or_default(),
-                payment.map(|it| Domain::Transfer.hash(chain_id, &it).to_string()).unwrap_or_default(),
+                payment.map(|it| Domain::Transfer.hash(&chain_id, &it).to_string()).unwrap_or_default(),
             ];
             table.write_record(cells.iter().chain(&receipt))?;
         }

@@ -92,3 +92,41 @@ fn each_line_is_paid_once_through_kills_damage_and_changed_inputs() {
     let _connection = silent.accept().unwrap();
     folder.unfinished(&waiting, &["another `tidewater pay`"]);
 }
+
+#[test]
+fn a_journal_that_is_restored_from_a_backup_pays_no_line_again() {
+    let (folder, port) = (Folder::new(), free_ports(2));
+    let _devnet = folder.devnet(1, port);
+    let (api, shop) = (format!("127.0.0.1:{port}"), account_key(101).address());
+    let pay = |file, journal| format!("pay {file} --key alice.key --journal {journal} --api {api}");
+    folder.write("rent.csv", format!("address,amount,reference\n{shop},{AMOUNT},0042\n{shop},{AMOUNT},\n"));
+    // The same payment, made just before, is not this payout's.
+    folder.ok(&pay("rent.csv", "earlier"));
+    folder.ok(&pay("rent.csv", "journal"));
+    let results = folder.read("journal/results.csv");
+    let transfers =
+        |results: &str| Vec::from_iter(results.lines().map(|row| String::from_iter(row.split(',').take(8))));
+
+    let restore = |journal: &str| {
+        fs::create_dir(folder.path(journal)).unwrap();
+        fs::copy(folder.path("journal/000000.step"), folder.path(journal).join("000000.step")).unwrap();
+    };
+    restore("restored");
+    let again = pay("rent.csv", "restored");
+    folder.unfinished(&format!("{again} --dry-run"), &["no record of it"]);
+    folder.unfinished(&again, &["--restored yes", "2 undecided and 0 unpaid"]);
+    assert_eq!(folder.read("restored/results.csv").matches(",undecided,").count(), 2);
+    folder.ok(&format!("{again} --restored yes"));
+    assert_eq!(transfers(&folder.read("restored/results.csv")), transfers(&results));
+
+    // A file that was sorted and saved in place does not strand its journal.
+    folder.write("rent.csv", format!("{shop},{AMOUNT},\n{shop},{AMOUNT},0042\n"));
+    folder.unfinished(&pay("rent.csv", "journal"), &["journal/begun-with.csv"]);
+    assert_eq!(folder.json(&pay("journal/begun-with.csv", "journal"))["paid_before"], 2);
+    folder.fails(&pay("journal/results.csv", "new"), &["nothing was sent", "its outcome is `paid`"]);
+    assert_eq!(balance(&folder, shop, &api), 4 * AMOUNT);
+
+    restore("meant-twice");
+    folder.ok(&format!("{} --restored no", pay("journal/begun-with.csv", "meant-twice")));
+    assert_eq!(balance(&folder, shop, &api), 6 * AMOUNT);
+}
