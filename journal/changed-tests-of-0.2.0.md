@@ -234,3 +234,9 @@ Model-reviewed: every fence that the model accepts lies beyond the last vote, so
 | change | reason |
 |---|---|
 | The model of the fence lets a validator return at any certificate from its last vote on, and asserts that one does | [Nobody ever returned.](reviewing-the-speed-work.md) It gains steps and loses none, and its committees and verdicts are the same |
+
+## Changed with the confirmation of loss, not yet reviewed
+
+| change | reason |
+|---|---|
+| **Less strict:** `the_gauge_sees_a_new_loss_at_once_…` allows 400 ms, not 200, for a loss of half to read as light among 1,200. Its other limits, and all among 16, are the same | In 200 ms hardly more links show a gap than Byzantine peers hold, so [they could feign that](congestion-control.md#forged-gaps-and-stumbling-leaders). Three new tests of the gauge require that they cannot, that they hide no loss, and that a moment's loss is no congestion |

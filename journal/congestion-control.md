@@ -74,10 +74,41 @@ A slice of 220 takes 0.75 ms and 1.06 ms, or 0.3% of a core more. So slices unde
 - **We guessed that the gauge would read the true loss.** It reads 10% to 25% while a policer drops 60%, for a gap shows only when a later datagram arrives. Hence the strong brake.
 - **Not built:** relays that forward no more for a leader than a few times their own capacity. A quarter of the stake may be under the followed limit, and with the liars that is more than the code spares.
 
+## Forged gaps and stumbling leaders
+
+A model that had not written the controller then tested it as it had landed, in forecasts only. The figures above were not rerun, but for these:
+
+| forecast, on the landed controller | result |
+|---|---|
+| own lines of 10 Mbit/s and 6,000/s for 6 s, seeds 23 to 46 | never two leaders in a row; an outcome over 2 s in 2; the longest wait averages 11.8 s |
+| a leader floods a shared line, seeds 21 to 24 | 1 to 4 leaders in a row; outcomes of 2.8 to 5.0 s; longest waits of 6.2, 3.9, 8.2 and 6.2 s |
+| `liars_who_drop_pieces_do_not_draw_out_…` | all 24 pairs pass. The worst uses 10 ms of the 2,000, so it is no longer luck |
+| 600 at 57,000/s, as above | **3 blocks throttled;** 742 / 1,298 ms. The slowest workers had no rest, which may be the cause; it was not traced |
+
+**Liars who forge gaps** (`forged_gaps_ms`) hide all loss, and lose four fifths for 0.4 s in every 4. Among 16, with honest links that lose 0.1% or 3%, no block was throttled. At 6% they are not among the links that usually lose most:
+**91 blocks were throttled,** and the p99 went from 2,268 to 3,198 ms. They could not hide a loss of half from the gauge.
+**Among 1,200, 120 ms in which one receiver loses everything read as heavy loss,** and a leader heeded its own reading.
+
+| option | forged gaps at 6% | own lines, 24 seeds: over 2 s; two leaders in a row | the tight line, four seeds: over 2 s |
+|---|---|---|---|
+| as landed | 91 throttled | 2; 0 | 0 |
+| [leave out only those that are losing most now](patches/trim-by-present-loss.patch) | none | of four seeds, retuned: 2; 1 | 3, and 2 when retuned |
+| that figure confirms the old one | none | 4; 3 | 2 |
+| [the same, waived for 10 s after congestion](patches/confirm-loss-in-small-committees.patch) | none | 3; 2 | 2 |
+
+One full line looks just like a liar, so each mend cost small committees something in real overloads. They are left as they were. **Large committees now need the confirmation,** and their leaders follow only the reports unless their own send queue stands.
+That was measured on the gauge alone, with 1,200 links at full load, and **in no forecast of a large committee under load:**
+
+| | before | after |
+|---|---|---|
+| liars forge, and honest links lose 5% | reads 8.7% | 2.8% |
+| all is lost for 40, 120 and 200 ms | 5.4%, 18%, 27% | 0.1%, 9.6%, 18% |
+| a loss of half reads as light, and as heavy, after | 120 and 280 ms | **280 and 480 ms** |
+
 ## What stays open
 
 - A block that is late for some validators and not for others is final without a one-round certificate. That still happens to a few blocks as an overload begins.
 - A flooding leader still breaks the two seconds on a shared line, and costs the next leader slots.
-- Relays that withhold their echoes cut each leader's own blocks once, until they are its worst fifth. No liar has been written that forges gaps; only the gauge's unit test plays one.
+- Relays that withhold their echoes cut each leader's own blocks once, until they are its worst fifth. In a small committee on lossy links, forged gaps hold blocks down.
 - A deep queue outside the process, with no loss, shows only in the leader's echoes, and so not among more than 128 validators.
 - Machines whose fixed traffic is too much ([22](bugs/bug-22-pestered.md) and [24](bugs/bug-24-stall-feeds-itself.md)) gain nothing from smaller blocks.

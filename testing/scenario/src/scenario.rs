@@ -210,6 +210,8 @@ pub struct Machines {
     pub slowest: Option<u64>,
     /// How long every sync takes, from when the load begins.
     pub sync_ms: Option<u64>,
+    /// Liars leave gaps in their links' counters for so many milliseconds in every four seconds. Otherwise they hide all loss.
+    pub forged_gaps_ms: Option<u64>,
 }
 
 impl Default for Machines {
@@ -224,6 +226,7 @@ impl Default for Machines {
             slowdown: 1,
             slowest: None,
             sync_ms: None,
+            forged_gaps_ms: None,
         }
     }
 }

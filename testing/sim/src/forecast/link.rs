@@ -104,6 +104,18 @@ impl Link {
         Event::Links { unsent, deliveries: self.meter.read() }
     }
 
+    /// The session of a `run` that is leaving, and the counter of its first datagram.
+    fn number(&mut self, stage: &Stage, run: &Run<Datagram>) -> ([u8; 4], u64) {
+        let (next, datagrams) = (&mut self.counters[usize::from(run.to)], run.messages().len() as u64);
+        match stage.machines.forged_gaps_ms.filter(|_| stage.liars.contains(&self.me)) {
+            Some(ms) if self.sending_until / MS % 4_000 < ms => *next += 4 * datagrams,
+            // No gap shows between two sessions.
+            Some(_) => self.session = (u32::from_le_bytes(self.session) + 1).to_le_bytes(),
+            None => {}
+        }
+        (self.session, std::mem::replace(next, *next + datagrams))
+    }
+
     pub(super) fn transmit_until(
         &mut self,
         end: Nanos,
@@ -124,8 +136,7 @@ impl Link {
                 self.sending_until += cost.max(bytes * 8_000 / self.mbit);
                 let at =
                     self.sending_until + stage.wire(self.me, to) + Nanos::from(rng.random_range(0..=jitter));
-                let (from, session, counter) = (self.me, self.session, self.counters[usize::from(to)]);
-                self.counters[usize::from(to)] += run.messages().len() as u64;
+                let (from, (session, counter)) = (self.me, self.number(stage, &run));
                 out.push(Departure {
                     at: self.sending_until,
                     arrival: Arrival { at, from, session, counter, run },

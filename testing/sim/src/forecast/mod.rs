@@ -84,6 +84,7 @@ impl Options {
             machine_datagrams_per_s: self.machine_datagrams_per_s.or(file.machine_datagrams_per_s),
             machine_mbit: file.machine_mbit,
             machine_queue_ms: file.machine_queue_ms,
+            forged_gaps_ms: file.forged_gaps_ms,
             slowdown: self.slowdown.unwrap_or(file.slowdown),
             slowest: self.slowest.or(file.slowest),
             sync_ms: self.sync_ms.or(file.sync_ms),
