@@ -235,7 +235,9 @@ Model-reviewed: every fence that the model accepts lies beyond the last vote, so
 |---|---|
 | The model of the fence lets a validator return at any certificate from its last vote on, and asserts that one does | [Nobody ever returned.](reviewing-the-speed-work.md) It gains steps and loses none, and its committees and verdicts are the same |
 
-## Changed with the confirmation of loss, not yet reviewed
+## Changed with the confirmation of loss, and undone
+
+The model review refused this, for a test may be replaced only by one as strict. The change and its tests are now [a patch](patches/confirm-loss-in-large-committees.patch), and the limit is 200 ms again.
 
 | change | reason |
 |---|---|

@@ -96,10 +96,10 @@ A model that had not written the controller then tested it as it had landed, in 
 | that figure confirms the old one | none | 4; 3 | 2 |
 | [the same, waived for 10 s after congestion](patches/confirm-loss-in-small-committees.patch) | none | 3; 2 | 2 |
 
-One full line looks just like a liar, so each mend cost small committees something in real overloads. They are left as they were. **Large committees now need the confirmation,** and their leaders follow only the reports unless their own send queue stands.
-That was measured on the gauge alone, with 1,200 links at full load, and **in no forecast of a large committee under load:**
+One full line looks just like a liar, so each mend cost small committees something in real overloads. They are left as they were. [A third patch](patches/confirm-loss-in-large-committees.patch) asks for the confirmation in large committees only, whose leaders then follow only the reports unless their own send queue stands.
+**It landed, and was taken out again,** for it passed only once the gauge's test allowed 400 ms in place of 200. Large forecasts of both must decide between them. It was measured on the gauge alone, with 1,200 links at full load, and **in no forecast of a large committee under load:**
 
-| | before | after |
+| | without the patch | with it |
 |---|---|---|
 | liars forge, and honest links lose 5% | reads 8.7% | 2.8% |
 | all is lost for 40, 120 and 200 ms | 5.4%, 18%, 27% | 0.1%, 9.6%, 18% |
@@ -109,6 +109,6 @@ That was measured on the gauge alone, with 1,200 links at full load, and **in no
 
 - A block that is late for some validators and not for others is final without a one-round certificate. That still happens to a few blocks as an overload begins.
 - A flooding leader still breaks the two seconds on a shared line, and costs the next leader slots.
-- Relays that withhold their echoes cut each leader's own blocks once, until they are its worst fifth. In a small committee on lossy links, forged gaps hold blocks down.
+- Relays that withhold their echoes cut each leader's own blocks once, until they are its worst fifth. On lossy links, forged gaps hold blocks down. Among 1,200, a leader takes a moment's loss for congestion.
 - A deep queue outside the process, with no loss, shows only in the leader's echoes, and so not among more than 128 validators.
 - Machines whose fixed traffic is too much ([22](bugs/bug-22-pestered.md) and [24](bugs/bug-24-stall-feeds-itself.md)) gain nothing from smaller blocks.

@@ -91,6 +91,12 @@ and the workers from 0.18 to 0.10. Memory is about 10 MB more.
 
 With AVX-512 there is only a small stand-in: three validators at 14,400/s for 25 s, on five cores of a busy Xeon. 0.1.0 took 0.52 and 0.51 cores, and `acdae2cb` 0.33 and 0.36, which is **0.67**. Their own clients weigh far more there than among ten.
 
+## With larger signature jobs, for a minute
+
+`8ddd76ca` also has the new congestion control, checks of a whole slice at once, and the epochs' boundary. Their shares were not measured apart. In three alternating runs of 60 s, on seed 52907, it took 0.90, 0.87 and 0.87 cores, and 0.1.0 1.86, 1.89 and 1.82.
+That is **0.47** by the medians, and 0.496 for our worst run against its best. Memory rose, from 524 to 530 MB to 541 to 553.
+Signatures take 0.35 cores, the API 0.16, the core 0.12, the workers 0.09 and the links 0.05. The mean reply fell from 17 ms to 9, some of which is the cheaper load generator and not the product.
+
 ## Ten million accounts
 
 These runs had `--validators 5 --accounts 10000000 --seconds 55`. The first of 0.1.0 is void, and the host took processors away during it.
