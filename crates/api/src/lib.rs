@@ -4,6 +4,7 @@
 
 mod barrier;
 mod block;
+mod epochs;
 mod problem;
 mod query;
 mod statement;
@@ -14,6 +15,7 @@ mod watch;
 
 pub use barrier::{Barrier, BarrierQuery, MAX_BARRIER_HOPS, MAX_BARRIER_WAIT, MinHeightQuery};
 pub use block::{BlockQuery, BlocksQuery, FinalBlock, FrameError, MAX_FRAME_BYTES, ProofQuery, abridge};
+pub use epochs::{EpochsPage, EpochsQuery};
 pub use problem::{Code, Problem};
 pub use query::{Account, Event, EvidenceList, SlotStatus, ValidatorInfo, Validators};
 pub use statement::{

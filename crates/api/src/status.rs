@@ -51,6 +51,15 @@ pub struct Status {
     /// The time in that block's header, in milliseconds since 1970.
     #[serde(default)]
     pub unix_ms: u64,
+    /// The epoch of that block.
+    #[serde(default)]
+    pub epoch: u32,
+    /// That epoch's hash. From a node that you trust, it serves as a trusted hash.
+    #[serde(default)]
+    pub epoch_hash: Option<Hash>,
+    /// The height of that epoch's last block, once a change is final.
+    #[serde(default)]
+    pub boundary_height: Option<u64>,
     /// The highest slot that it knows to be final. It is ahead of `slot` while blocks are being fetched.
     pub finalized_slot: u64,
     /// The time since a block last became final here.

@@ -11,11 +11,12 @@ use hyper::body::Incoming;
 use hyper::header::{ACCEPT, CONTENT_TYPE};
 use serde::de::DeserializeOwned;
 use tidewater_api::{
-    Account, BINARY, Barrier, Event, EvidenceList, FinalBlock, Leaps, NDJSON, Position, Problem, SlotStatus,
-    Statement, Status, StreamEvent, TransferStatus, WatchPage, Watchlist, WatchlistSummary,
+    Account, BINARY, Barrier, EpochsPage, Event, EvidenceList, FinalBlock, Leaps, NDJSON, Position, Problem,
+    SlotStatus, Statement, Status, StreamEvent, TransferStatus, WatchPage, Watchlist, WatchlistSummary,
 };
 use tidewater_chain::{
-    Address, BalanceProof, Excerpt, Hash, Height, Slot, SnapshotCertificate, Transfer, TransferId,
+    Address, BalanceProof, EpochNumber, Excerpt, Hash, Height, Slot, SnapshotCertificate, Transfer,
+    TransferId,
 };
 
 use crate::location::Location;
@@ -99,6 +100,11 @@ impl Endpoint {
     /// Passes a read barrier: no block that was final before the call is above the answer, and the node has come so far.
     pub async fn barrier(&self) -> Result<Barrier, Fault> {
         self.get(&format!("/v1/barrier?nonce={}", rand::random::<u64>())).await
+    }
+
+    /// A page of the epoch changes, from that to epoch `from` on.
+    pub async fn epochs(&self, from: EpochNumber) -> Result<EpochsPage, Fault> {
+        self.get(&format!("/v1/epochs?from={from}")).await
     }
 
     /// An account's balance.

@@ -5,6 +5,7 @@ mod blocks;
 mod connection;
 mod dashboard;
 mod description;
+mod epochs;
 mod excerpts;
 mod failure;
 mod freshness;
@@ -143,6 +144,7 @@ fn router(node: Arc<Service>, desk: Desk, room: Room) -> Router {
         .routes(routes!(info::health))
         .routes(routes!(info::status))
         .routes(routes!(info::metrics))
+        .routes(routes!(epochs::epochs))
         .routes(routes!(info::genesis))
         .routes(routes!(info::validators))
         .merge(of_the_chain)

@@ -1,0 +1,20 @@
+//! The proofs of epoch changes. They prove themselves, so a node gives them even while it is catching up, or has retired.
+
+use axum::extract::{Query, State};
+use axum::http::header::CONTENT_TYPE;
+use axum::response::{IntoResponse, Response};
+use tidewater_api::{EpochsPage, EpochsQuery};
+
+use super::failure::Reply;
+use super::{Shared, to_json};
+
+/// The changes of the committee and the parameters, each with its proof.
+///
+/// Check each with the committee before it, beginning with that of the genesis. A proof of a later epoch needs them all.
+#[utoipa::path(get, path = "/v1/epochs", tag = "chain", params(EpochsQuery),
+    responses((status = 200, description = "A page of proofs", body = EpochsPage)))]
+pub(super) async fn epochs(State(api): Shared, Query(query): Query<EpochsQuery>) -> Reply<Response> {
+    let page = api.room.hold(to_json(&EpochsPage::of(&api.node.chain, query.from.unwrap_or(1))), None)?;
+    api.proofs_upload.wait_to_send(page.len()).await;
+    Ok(([(CONTENT_TYPE, "application/json")], page).into_response())
+}
