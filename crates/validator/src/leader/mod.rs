@@ -299,6 +299,7 @@ impl Leader {
         let slice_pieces = cx.tuning.slice_pieces.max(least_slice_pieces(most));
         let tuning = Tuning { block_transfers: shape.limit.min(most), slice_pieces, ..cx.tuning };
         cx.effects.count(Counter::BlocksThrottled, usize::from(shape.limit < most));
+        cx.effects.count(Counter::BlocksSelfThrottled, usize::from(shape.is_own_limit));
         // A slice that is not full mostly says that we are still here, and every relay sends it to all.
         let longest = cx.timing.quiet / 2;
         let least = if shape.is_tight { cx.timing.slot / 2 } else { Duration::ZERO };

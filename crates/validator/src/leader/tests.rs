@@ -7,7 +7,8 @@ use tidewater_chain::{Claim, DEFAULT_BLOCK_LIMIT, Hash, Vote};
 use super::*;
 use crate::testing::{Bench, view};
 
-const SHAPE: Shape = Shape { limit: DEFAULT_BLOCK_LIMIT, redundancy: Redundancy::LEAST, is_tight: false };
+const SHAPE: Shape =
+    Shape { limit: DEFAULT_BLOCK_LIMIT, is_own_limit: false, redundancy: Redundancy::LEAST, is_tight: false };
 
 /// Leads the first window, and by its log has claimed slots up to `led`.
 struct First(Bench, Leader);
