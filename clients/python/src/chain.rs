@@ -1,27 +1,37 @@
 //! What needs no network: checking proofs against a genesis, and signing.
 
+use std::path::PathBuf;
 use std::sync::Arc;
 
 use pyo3::prelude::*;
 use tidewater_chain::{self as chain, AccountKey, BalanceProof, Genesis, Hash, Height, Signature};
-use tidewater_client::{CachingVerifier, message_to_sign};
+use tidewater_client::{CachingVerifier, Epochs, message_to_sign};
 
 use crate::errors::{invalid, not_proven};
 use crate::values::{self, Payment, Receipt, Transfer};
 
 /// A chain, from the text of its genesis file. That takes about a millisecond a validator to check, unless `trusted_id` is the
 /// id of a genesis that has passed before.
+///
+/// A client fetches the changes of committee by itself. They are kept in the file `remember_in`, and must lead to the `trusted_hash`.
 #[pyclass(module = "tidewater", frozen)]
 pub(crate) struct Chain {
     pub(crate) chain: Arc<chain::Chain>,
+    pub(crate) epochs: Arc<Epochs>,
     verifier: CachingVerifier,
 }
 
 #[pymethods]
 impl Chain {
     #[new]
-    #[pyo3(signature = (genesis, *, trusted_id = None))]
-    fn new(py: Python<'_>, genesis: &str, trusted_id: Option<&str>) -> PyResult<Self> {
+    #[pyo3(signature = (genesis, *, trusted_id = None, trusted_hash = None, remember_in = None))]
+    fn new(
+        py: Python<'_>,
+        genesis: &str,
+        trusted_id: Option<&str>,
+        trusted_hash: Option<&str>,
+        remember_in: Option<PathBuf>,
+    ) -> PyResult<Self> {
         let genesis = Genesis::from_json(without_mark(genesis).as_bytes()).map_err(invalid)?;
         let open = match trusted_id.map(str::parse::<Hash>).transpose().map_err(invalid)? {
             None => chain::Chain::new,
@@ -29,7 +39,28 @@ impl Chain {
             Some(id) => return Err(invalid(format!("this genesis is not that of the chain {id}"))),
         };
         let chain = Arc::new(py.detach(|| open(genesis)).map_err(invalid)?);
-        Ok(Self { verifier: CachingVerifier::new(chain.clone()), chain })
+        let mut epochs =
+            Epochs::new(chain.clone()).trusting(trusted_hash.map(str::parse).transpose().map_err(invalid)?);
+        if let Some(file) = remember_in {
+            epochs = py.detach(|| epochs.remembered_in(file)).map_err(invalid)?;
+        }
+        Ok(Self { verifier: CachingVerifier::new(chain.clone()), epochs: epochs.into(), chain })
+    }
+
+    /// The hashes of the epochs that are known, from that of the genesis on.
+    #[getter]
+    fn epoch_hashes(&self) -> Vec<String> {
+        self.chain.epochs().map(|epoch| epoch.hash.to_string()).collect()
+    }
+
+    /// Checks an epochs file, and takes all of it or none. It must reach the trusted hash.
+    fn read_epochs(&self, py: Python<'_>, file: &[u8]) -> PyResult<()> {
+        py.detach(|| self.chain.read_epochs(file, self.epochs.unreached())).map_err(not_proven)
+    }
+
+    /// The epochs file of all that is known.
+    fn epochs_file(&self) -> Vec<u8> {
+        self.chain.epochs_file()
     }
 
     #[getter]
@@ -38,15 +69,23 @@ impl Chain {
     }
 
     /// Checks the JSON of a receipt. It is for the caller to see that its payment is the one that it awaits.
-    fn verify(&self, py: Python<'_>, receipt: &str) -> PyResult<Receipt> {
+    ///
+    /// Its height must be at least `not_before`. Keys that were retired by then can forge no such receipt.
+    #[pyo3(signature = (receipt, *, not_before = 0))]
+    fn verify(&self, py: Python<'_>, receipt: &str, not_before: Height) -> PyResult<Receipt> {
+        self.check_trusted()?;
         let receipt: chain::Receipt = serde_json::from_str(without_mark(receipt))
             .map_err(|error| not_proven(format!("this is not a receipt: {error}")))?;
         py.detach(|| receipt.verify(&self.verifier)).map_err(not_proven)?;
+        if receipt.block.header.height < not_before {
+            return Err(not_proven(format!("the receipt is of a height before {not_before}")));
+        }
         Ok(Receipt { verified: receipt, chain_id: self.chain.id() })
     }
 
     /// Checks the JSON of a balance proof. Gives the amount, and the height of the snapshot, which may be of any age.
     fn verify_balance(&self, py: Python<'_>, address: &str, proof: &str) -> PyResult<(u64, Height)> {
+        self.check_trusted()?;
         let address = values::address(address)?;
         let proof: BalanceProof = serde_json::from_str(without_mark(proof))
             .map_err(|error| not_proven(format!("this is not a balance proof: {error}")))?;
@@ -70,6 +109,13 @@ impl Chain {
     fn attach(&self, payment: &Payment, signature: &[u8]) -> PyResult<Transfer> {
         let signature = signature.try_into().map_err(|_| invalid("an Ed25519 signature has 64 bytes"))?;
         tidewater_client::attach(&self.chain, payment.0, Signature(signature)).map(Transfer).map_err(invalid)
+    }
+}
+
+impl Chain {
+    fn check_trusted(&self) -> PyResult<()> {
+        let advice = "no known epoch has the trusted hash; call `read_epochs`, or a client's `sync_epochs`";
+        self.epochs.unreached().map_or(Ok(()), |_| Err(not_proven(advice)))
     }
 }
 

@@ -28,13 +28,21 @@ impl Connection {
             return Err(invalid("a client needs the URL of at least one node"));
         }
         let nodes = urls.iter().map(|url| url.parse().map_err(invalid)).collect::<PyResult<_>>()?;
-        let client = Client::new(chain.chain.clone(), nodes);
+        let client = Client::with_epochs(chain.epochs.clone(), nodes);
         Ok(Self(if till { client.at_till() } else { client }))
     }
 
     fn height(&self) -> Call {
         let client = self.0.clone();
         Call::new(async move { client.height().await.map_err(failed) })
+    }
+
+    /// Gives the number of the latest.
+    fn sync_epochs(&self) -> Call {
+        let client = self.0.clone();
+        Call::new(async move {
+            client.sync_epochs().await.map(|()| client.chain().latest_epoch().number).map_err(failed)
+        })
     }
 
     fn expiry(&self) -> Call {

@@ -95,6 +95,27 @@ class Vectors(unittest.TestCase):
                 else:
                     self.assertRaises(NotProven, self.chain.verify_balance, *given)
 
+    def test_an_epochs_file_is_taken_whole_or_not_at_all(self):
+        hashes = [self.chain.id] + [epoch["hash"] for epoch in VECTORS["epochs"]]
+        for case in VECTORS["epoch_files"]:
+            with self.subTest(case["name"]):
+                chain = Chain(GENESIS, trusted_id=self.chain.id, trusted_hash=case["input"].get("trusted"))
+                file = bytes.fromhex(case["input"]["file"])
+                if case["valid"]:
+                    chain.read_epochs(file)
+                    self.assertEqual(chain.epochs_file(), file)
+                    self.assertEqual(chain.epoch_hashes, hashes[: len(chain.epoch_hashes)])
+                else:
+                    self.assertRaises(NotProven, chain.read_epochs, file)
+                    self.assertEqual(chain.epoch_hashes, hashes[:1])
+
+    def test_a_receipt_is_refused_before_the_payees_height_or_short_of_the_trusted_hash(self):
+        receipt = json.dumps(VECTORS["receipts"][0]["input"])
+        height = self.chain.verify(receipt).height
+        self.chain.verify(receipt, not_before=height)
+        self.assertRaises(NotProven, self.chain.verify, receipt, not_before=height + 1)
+        self.assertRaises(NotProven, Chain(GENESIS, trusted_hash=VECTORS["epochs"][0]["hash"]).verify, receipt)
+
     def test_bad_arguments_are_refused(self):
         self.assertEqual(payment(amount=2**64 - 1).amount, 2**64 - 1)
         self.assertRaises(TypeError, payment, amount=12.5)

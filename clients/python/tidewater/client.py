@@ -100,6 +100,10 @@ class Client:
         """A height that the chain is proven to have reached."""
         return await calls.start(self._connection.height())
 
+    async def sync_epochs(self) -> int:
+        """Gives `chain` every change of committee, and returns the latest epoch. Only `Chain.verify` needs this."""
+        return await calls.start(self._connection.sync_epochs())
+
     async def balance(self, address: str) -> Balance:
         """On one node's word. Unless that lies, it reflects every transfer that was final before the call."""
         return Balance(*await calls.start(self._connection.balance(address)))

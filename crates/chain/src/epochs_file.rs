@@ -2,7 +2,7 @@
 
 use borsh::{BorshDeserialize, BorshSerialize};
 
-use crate::{Chain, EpochChangeProof, EpochError, EpochNumber, Hash};
+use crate::{Chain, Epoch, EpochChangeProof, EpochError, EpochNumber, Hash};
 
 const MAGIC: &[u8] = b"tidewater/epochs";
 
@@ -31,8 +31,13 @@ pub enum EpochsFileError {
 impl Chain {
     /// The epochs file of all that it knows. A later one only adds to its end.
     pub fn epochs_file(&self) -> Vec<u8> {
+        self.epochs_file_of(self.epochs().filter_map(|epoch| epoch.proof.as_deref()))
+    }
+
+    /// The epochs file that holds these `proofs`.
+    pub fn epochs_file_of<'a>(&self, proofs: impl IntoIterator<Item = &'a EpochChangeProof>) -> Vec<u8> {
         let mut bytes = [MAGIC, &self.id().0].concat();
-        for proof in self.epochs().filter_map(|epoch| epoch.proof.as_ref()) {
+        for proof in proofs {
             proof.serialize(&mut bytes).expect("writing to memory cannot fail");
         }
         bytes
@@ -68,7 +73,16 @@ impl Chain {
         Ok(())
     }
 
-    fn parse_epochs(&self, file: &[u8]) -> Result<Vec<EpochChangeProof>, EpochsFileError> {
+    /// Like [`Self::read_epochs`], for a file that this reader wrote. Only the last change's signatures are checked, which finds
+    /// damage to any. Returns the file's last epoch.
+    pub fn reread_epochs(&self, file: &[u8]) -> Result<&Epoch, EpochsFileError> {
+        let proofs = self.parse_epochs(file)?;
+        self.read_epochs(file, proofs.last().map(|last| last.change.approved.proposal.previous))?;
+        Ok(self.epoch(proofs.len() as u64).expect("it has just been read"))
+    }
+
+    /// The proofs in an epochs file of this chain, unchecked.
+    pub fn parse_epochs(&self, file: &[u8]) -> Result<Vec<EpochChangeProof>, EpochsFileError> {
         let (&id, mut rest) =
             file.strip_prefix(MAGIC).and_then(<[u8]>::split_first_chunk).ok_or(EpochsFileError::NotOne)?;
         if Hash(id) != self.id() {

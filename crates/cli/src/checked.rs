@@ -16,12 +16,13 @@ use crate::output::spinner;
 
 /// Like [`Chain::new`], and quick from the second time on.
 pub(crate) fn open(genesis: Genesis) -> Result<Chain, GenesisError> {
-    open_in(folder().as_deref(), genesis)
+    open_in(folder("XDG_CACHE_HOME", ".cache").as_deref(), genesis)
 }
 
-fn folder() -> Option<PathBuf> {
+/// This program's folder under that which `variable` names, or else under `in_home`.
+pub(crate) fn folder(variable: &str, in_home: &str) -> Option<PathBuf> {
     let named = |name| std::env::var_os(name).map(PathBuf::from).filter(|path| path.is_absolute());
-    Some(named("XDG_CACHE_HOME").or_else(|| Some(named("HOME")?.join(".cache")))?.join("tidewater"))
+    Some(named(variable).or_else(|| Some(named("HOME")?.join(in_home)))?.join("tidewater"))
 }
 
 fn open_in(folder: Option<&Path>, genesis: Genesis) -> Result<Chain, GenesisError> {

@@ -9,7 +9,8 @@ use clap::error::ErrorKind;
 use clap::{Arg, Command};
 use tidewater_client::{Client, Endpoint};
 
-use crate::files::{self, GenesisFile};
+use crate::files::GenesisFile;
+use crate::trust::Trust;
 
 /// Reads a node's URL. The usual parser quotes a value that it refuses, and a URL may hold a secret.
 #[derive(Clone)]
@@ -65,11 +66,13 @@ pub(crate) struct Connection {
     #[command(flatten)]
     pub(crate) genesis: GenesisFile,
     #[command(flatten)]
+    pub(crate) trust: Trust,
+    #[command(flatten)]
     pub(crate) api: Api,
 }
 
 impl Connection {
     pub(crate) fn client(&self) -> Result<Client> {
-        Ok(Client::new(Arc::new(files::read_chain(&self.genesis.path)?), self.api.endpoints.clone()))
+        Ok(Client::with_epochs(Arc::new(self.trust.online(&self.genesis)?), self.api.endpoints.clone()))
     }
 }

@@ -3,7 +3,7 @@
 use std::process::ExitCode;
 
 use tidewater_api::{Code, Problem};
-use tidewater_chain::Height;
+use tidewater_chain::{Height, ProofError};
 use tidewater_client::Error;
 
 /// How a payment ended without a receipt. A `reason` is why a node declined the transfer, which has no proof.
@@ -52,6 +52,7 @@ pub(crate) fn code_and_reason(error: &anyhow::Error) -> (&'static str, Option<Co
         (Some(Failure::Expired { reason, .. }), _) => ("expired", *reason),
         (Some(Failure::Unfinished { reason, .. }), _) => ("unfinished", *reason),
         (None, Some(Error::Unanswered(_))) => ("unanswered", None),
+        _ if error.downcast_ref() == Some(&ProofError::UnknownEpoch) => ("unknown_epoch", None),
         _ => ("failed", None),
     }
 }

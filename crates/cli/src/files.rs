@@ -49,3 +49,11 @@ pub(crate) fn create(path: &Path, bytes: &[u8]) -> Result<()> {
     files::create(path, bytes, 0o666)
         .with_context(|| format!("cannot create {}; choose another path", path.display()))
 }
+
+/// Writes a file that holds no secret, in one step, in the place of any that is there.
+pub(crate) fn replace(path: &Path, bytes: &[u8]) -> std::io::Result<()> {
+    let draft = path.with_added_extension(format!("{:016x}", rand::random::<u64>()));
+    files::create(&draft, bytes, 0o666)?;
+    std::fs::rename(&draft, path).inspect_err(|_| drop(std::fs::remove_file(&draft)))?;
+    sync(path)
+}

@@ -7,6 +7,7 @@ mod console;
 mod daemon;
 mod dates;
 mod devnet;
+mod epochs;
 mod failure;
 mod files;
 mod follow;
@@ -22,6 +23,7 @@ mod statement;
 mod status;
 mod table;
 mod transfer;
+mod trust;
 mod validator;
 mod verify;
 mod watch;
@@ -82,6 +84,7 @@ enum Command {
     Watch(watch::Watch),
     Receipt(query::FetchReceipt),
     Verify(verify::Verify),
+    Epochs(epochs::FetchEpochs),
     Keygen(keys::Keygen),
     Address(keys::ShowAddress),
     Entry(keys::MakeEntry),
@@ -131,6 +134,7 @@ impl Command {
             Self::Watch(command) => block_on(command.run(out)),
             Self::Receipt(command) => block_on(command.run(out)).map_err(Failure::unfinished),
             Self::Verify(command) => command.run(out),
+            Self::Epochs(command) => block_on(command.run(out)),
             Self::Keygen(command) => command.run(out),
             Self::Address(command) => command.run(out),
             Self::Entry(command) => command.run(),

@@ -59,10 +59,11 @@ impl Client {
     ///
     /// An old snapshot has a good proof too, so this takes the latest of a majority of the validators, and asks each for its
     /// [`Self::balance`] as well. If one says that the balance has changed since, it waits for the next snapshot, which can take
-    /// a minute, and [`crate::Timing::submit`] at most.
+    /// a minute, and [`crate::Timing::submit`] at most. So it does for a snapshot of an epoch that has ended, whose keys may have leaked.
     pub async fn proven_balance(&self, address: &Address) -> Result<(u64, BalanceProof), Error> {
         let (least, current) = (self.snapshot_floor.get(), &Mutex::new(Vec::new()));
         let question = |validator| async move {
+            self.serving(validator).await?;
             let account = self.balance_from(validator, address, self.barrier(validator).await?).await?;
             // A liar could otherwise name a height that no snapshot will reach.
             self.reach(validator, account.height).await?;
@@ -77,7 +78,7 @@ impl Client {
                 .iter()
                 .filter(|it| it.balance != answer.0)
                 .map(|it| it.height)
-                .fold(least, Height::max);
+                .fold(least.max(self.epochs.least_height()), Height::max);
             if height >= wanted {
                 self.snapshot_floor.raise(height);
                 return Ok(answer);
@@ -135,7 +136,8 @@ impl Client {
         address: &Address,
     ) -> Result<(u64, BalanceProof), Fault> {
         let proof = self.timing.persist_slowly(|| validator.balance_proof(address)).await?;
+        self.epochs.cover_slot(validator, proof.snapshot.manifest.header.slot).await?;
         Ok((proof.verify(address, &*self.verifier)?, proof))
-            .inspect(|it| self.floor.raise(it.1.snapshot.height()))
+            .inspect(|it| self.on_final(it.1.snapshot.height()))
     }
 }

@@ -118,7 +118,7 @@ impl Client {
                 StreamEvent::Block { mut proof } => {
                     self.complete(validator, std::sync::Arc::make_mut(&mut proof)).await?;
                     receipts.add_block(proof.clone())?;
-                    self.floor.raise(proof.header.height);
+                    self.on_final(proof.header.height);
                 }
                 StreamEvent::Final(line) => {
                     let (id, mut progress) = (line.id, progress.lock());

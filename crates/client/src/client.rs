@@ -11,7 +11,7 @@ use tidewater_chain::{
 use crate::failover::{Heard, Roster, optional, until};
 use crate::heights::Floor;
 use crate::stretches::has_gap;
-use crate::{Blocks, CachingVerifier, Endpoint, Error, Fault, ProvenBlock, Stretches, check_proof};
+use crate::{Blocks, CachingVerifier, Endpoint, Epochs, Error, Fault, ProvenBlock, Stretches, check_proof};
 
 /// How long a client waits.
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]
@@ -43,6 +43,7 @@ impl Timing {
 #[derive(Debug, Clone)]
 pub struct Client {
     pub(crate) verifier: Arc<CachingVerifier>,
+    pub(crate) epochs: Arc<Epochs>,
     pub(crate) roster: Arc<Roster>,
     /// The highest block that is proven final.
     pub(crate) floor: Arc<Floor>,
@@ -55,8 +56,15 @@ pub struct Client {
 impl Client {
     /// A client of `chain` that asks `validators`, the nearest first.
     pub fn new(chain: Arc<Chain>, validators: Vec<Endpoint>) -> Self {
+        Self::with_epochs(Arc::new(Epochs::new(chain)), validators)
+    }
+
+    /// Like [`Self::new`], for `epochs` that have a trusted hash, or a file to be kept in.
+    pub fn with_epochs(epochs: Arc<Epochs>, validators: Vec<Endpoint>) -> Self {
+        let chain = epochs.chain().clone();
         let timing = Timing::of(&chain);
         Self {
+            epochs,
             verifier: Arc::new(CachingVerifier::new(chain)),
             roster: Arc::new(Roster::new(validators)),
             floor: Arc::default(),
@@ -86,6 +94,23 @@ impl Client {
     /// The chain.
     pub fn chain(&self) -> &Chain {
         self.verifier.chain()
+    }
+
+    /// Gives [`Self::chain`] every epoch that a majority of the validators knows, even one that has yet to begin. Other calls fetch
+    /// what they need by themselves.
+    pub async fn sync_epochs(&self) -> Result<(), Error> {
+        let question = async |validator: &Endpoint| self.status_from(validator).await.map(drop);
+        let wait = |answers: &[&()]| match answers.len() {
+            count if self.roster.is_majority(count) => Some(Duration::ZERO),
+            count => (count > 0).then_some(self.timing.patience),
+        };
+        self.roster.survey(&self.timing, &question, wait).await.map(drop).map_err(Error::Unanswered)
+    }
+
+    /// The block at `height` is proven final.
+    pub(crate) fn on_final(&self, height: Height) {
+        self.floor.raise(height);
+        self.epochs.on_final(height);
     }
 
     /// The receipt of a transfer, however old. `None` if no validator has one. That proves nothing, but is as current as
@@ -122,7 +147,7 @@ impl Client {
             let mut proof = self.timing.persist_slowly(|| validator.find(self.floor.get(), look_up)).await?;
             self.complete(validator, &mut proof).await?;
             let outcome = proof.verify_slot(slot, &*self.verifier)?;
-            self.floor.raise(proof.header.height);
+            self.on_final(proof.header.height);
             Ok((outcome, proof))
         });
         optional(answer.await)
@@ -147,13 +172,10 @@ impl Client {
     pub async fn evidence(&self) -> Result<Vec<(ValidatorId, Evidence)>, Error> {
         let check = |evidence: Evidence| Ok((evidence.verify(&*self.verifier)?, evidence));
         let answer = self.roster.ask(&self.timing, |validator| async {
-            self.timing
-                .persist_slowly(|| validator.evidence())
-                .await?
-                .evidence
-                .into_iter()
-                .map(check)
-                .collect()
+            let evidence = self.timing.persist_slowly(|| validator.evidence()).await?.evidence;
+            let last = evidence.iter().map(Evidence::slot).max();
+            self.epochs.cover_slot(validator, last.unwrap_or(0)).await?;
+            evidence.into_iter().map(check).collect()
         });
         answer.await.map_err(Error::Unanswered)
     }
@@ -170,22 +192,25 @@ impl Client {
         }
         self.complete(validator, &mut receipt.block).await?;
         receipt.verify(&*self.verifier)?;
-        self.floor.raise(receipt.block.header.height);
+        self.on_final(receipt.block.header.height);
         Ok(*receipt)
     }
 
-    /// If `validator`, one of this client's, has left a gap in `proof`, puts the whole proof of that height in its place. The
-    /// caller must still see that it proves what was asked.
+    /// Gets all that it takes to check a `proof` from `validator`, one of this client's: its epochs, and if it has a gap, the whole
+    /// proof of that height. The caller must still see that it proves what was asked.
     ///
     /// The others are asked too, again and again, so a liar can keep us reading headers only while no honest one answers.
     pub async fn complete(&self, validator: &Endpoint, proof: &mut FinalityProof) -> Result<(), Fault> {
+        self.epochs.cover(validator, proof).await?;
         if !has_gap(proof) {
             return Ok(());
         }
         let (roster, heard, height) = (self.roster.fork_at(validator), Heard::default(), proof.header.height);
         let own = roster.preferred();
         let question = async |validator: &Endpoint| {
-            let whole = roster.stretches.block(validator, &*self.verifier, height, false).await?.proof;
+            let abridged = Stretches::abridged(validator, height, false).await?.proof;
+            self.epochs.cover(validator, &abridged).await?;
+            let whole = roster.stretches.fill(validator, &*self.verifier, height, abridged).await?;
             check_proof(&whole, height, &*self.verifier).map(|()| whole)
         };
         *proof = tokio::select! {
@@ -231,7 +256,7 @@ impl Client {
         height: Height,
     ) -> Result<ProvenBlock, Fault> {
         self.complete(validator, &mut block.proof).await?;
-        ProvenBlock::check(block, height, &*self.verifier).inspect(|_| self.floor.raise(height))
+        ProvenBlock::check(block, height, &*self.verifier).inspect(|_| self.on_final(height))
     }
 
     pub(crate) async fn check_header(
@@ -242,7 +267,7 @@ impl Client {
     ) -> Result<FinalityProof, Fault> {
         self.complete(validator, &mut proof).await?;
         check_proof(&proof, height, &*self.verifier)?;
-        self.floor.raise(height);
+        self.on_final(height);
         Ok(proof)
     }
 }

@@ -82,6 +82,11 @@ impl Endpoint {
         Self { min_height: Some(min_height), ..self }
     }
 
+    /// The same validator, over connections of its own.
+    pub fn unshared(&self) -> Self {
+        Self { http: Pool::new(self.location.is_tls()), ..self.clone() }
+    }
+
     /// Whether its URL has a part that is not displayed.
     pub fn has_secret(&self) -> bool {
         self.location.has_secret()

@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use hyper::StatusCode;
 use tidewater_api::{Code, Problem};
-use tidewater_chain::{Hash, Height, ProofError, TransferId};
+use tidewater_chain::{EpochError, EpochNumber, Hash, Height, ProofError, ProposalError, TransferId};
 
 /// Why one validator gave no answer that can be used.
 ///
@@ -55,6 +55,17 @@ pub enum Fault {
     /// It serves a chain other than the one in the genesis.
     #[error("serves another chain ({0}); use that chain's genesis, or another validator")]
     OtherChain(Hash),
+    /// Its epoch changes do not include the one with the trusted hash.
+    #[error(
+        "has no epoch with the trusted hash: it is behind or lying, or the hash is mistyped or another chain's"
+    )]
+    Untrusted,
+    /// Some node has proven a change to this epoch that contradicts the known one. Nothing is believed from then on.
+    #[error("cannot be believed, for {}", EpochError::Rival(*.0))]
+    Rival(EpochNumber),
+    /// The chain has moved on to a protocol that this build lacks.
+    #[error("proves that the chain has moved on to protocol version {0}; upgrade this program")]
+    NewProtocol(u16),
     /// Its proof fails.
     #[error("sent a false proof: {0}")]
     Forged(#[from] ProofError),
@@ -79,6 +90,15 @@ impl Fault {
     /// Every account has a statement, so what was not found is the route.
     pub(crate) fn of_statement(self) -> Self {
         if matches!(self, Self::Refused { code: Code::NotFound, .. }) { Self::NoStatements } else { self }
+    }
+
+    /// Says no more than the kind, for a proposal's errors quote its names.
+    pub(crate) fn of_change(error: EpochError) -> Self {
+        match error {
+            EpochError::Proof(error) => Self::Forged(error),
+            EpochError::Proposal(ProposalError::NewProtocol(version)) => Self::NewProtocol(version),
+            _ => Self::Wrong("an epoch change is not valid"),
+        }
     }
 
     pub(crate) fn is_absence(&self) -> bool {

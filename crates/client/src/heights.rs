@@ -76,6 +76,13 @@ impl Client {
     ) -> Result<Tip, Fault> {
         let status = self.serving(validator).await?;
         let mut header = self.reach(validator, status.height).await?;
+        // Retired keys can give a block any date.
+        if header.height < self.epochs.least_height() {
+            let (height, wanted) = (header.height, self.epochs.least_height());
+            let name =
+                |fault: Fault| if fault.code().is_some() { Fault::Behind { height, wanted } } else { fault };
+            header = self.reach(validator, wanted).await.map_err(name)?;
+        }
         health.lock().push((validator, status.healthy));
         if self.recent_age(header.time.unix_ms).is_none() {
             let barrier = self.barrier(validator).await?;
@@ -102,19 +109,25 @@ impl Client {
     pub(crate) async fn barrier(&self, validator: &Endpoint) -> Result<Height, Fault> {
         match self.timing.persist(|| validator.barrier()).await {
             Err(fault) if fault.code() == Some(Code::NotFound) => Err(Fault::Outdated),
-            answer => Ok(answer?.height),
+            answer => Ok(answer?.height.max(self.epochs.least_height())),
         }
     }
 
     /// The status of a validator that claims to be on this chain and to answer for it.
     pub(crate) async fn serving(&self, validator: &Endpoint) -> Result<Status, Fault> {
         let question = || async {
-            match validator.status().await? {
-                status if status.chain_id != self.chain().id() => Err(Fault::OtherChain(status.chain_id)),
-                status => status.serving.then_some(status).ok_or(Fault::CATCHING_UP),
-            }
+            Some(self.status_from(validator).await?).filter(|status| status.serving).ok_or(Fault::CATCHING_UP)
         };
         self.timing.persist(question).await
+    }
+
+    /// The status of a validator that claims to be on this chain, once the epochs that it tells of are known.
+    pub(crate) async fn status_from(&self, validator: &Endpoint) -> Result<Status, Fault> {
+        let status = validator.status().await?;
+        if status.chain_id != self.chain().id() {
+            return Err(Fault::OtherChain(status.chain_id));
+        }
+        self.epochs.on_status(validator, &status).await.map(|()| status)
     }
 
     /// The proven height of `validator`, however old.
@@ -132,8 +145,9 @@ impl Client {
         }
         let question = |node: Endpoint| async move { Stretches::abridged(&node, height, false).await };
         let block = self.timing.persist(|| validator.find(height, question)).await?;
+        self.epochs.cover(validator, &block.proof).await?;
         let header = Stretches::reached(&block.proof, height, &*self.verifier)?;
-        self.floor.raise(header.height);
+        self.on_final(header.height);
         Ok(header)
     }
 

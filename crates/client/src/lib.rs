@@ -31,6 +31,9 @@
 //! A client and its clones remember the highest height that they have proven, by a receipt or otherwise. They give no height,
 //! [`Client::balance`], end of a statement or `None` from a node that is below it.
 //!
+//! When the committee changes, a client fetches the proofs of that by itself. [`Client::with_epochs`] also keeps them in a file, or
+//! starts from a trusted hash.
+//!
 //! [`Endpoint`] is the layer below: one validator, and no checks. It also opens the full-duplex stream for
 //! submitting in bulk, whose answers [`Receipts`] checks.
 
@@ -39,11 +42,13 @@ mod batch;
 mod blocks;
 mod client;
 mod endpoint;
+mod epochs;
 mod error;
 mod expiry;
 mod failover;
 mod heights;
 mod location;
+mod memory;
 mod periods;
 mod reader;
 mod receipts;
@@ -64,8 +69,10 @@ pub use batch::{BATCH_TRANSFERS, BATCHES_IN_FLIGHT};
 pub use blocks::{Blocks, ProvenBlock, check_proof};
 pub use client::{Client, Timing};
 pub use endpoint::Endpoint;
+pub use epochs::Epochs;
 pub use error::{Error, Fault};
 pub use location::BadUrl;
+pub use memory::MemoryError;
 pub use reader::{Frames, Lines, within};
 pub use receipts::Receipts;
 pub use reference::{BadReference, parse_reference, reference_text};

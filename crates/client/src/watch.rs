@@ -67,7 +67,7 @@ impl Client {
         let mut page = within(self.timing.request, lines.next()).await?.ok_or(Fault::Absent)?;
         self.complete(follower, &mut page.block).await?;
         check_watch_page(&page, list, from, &*self.verifier)?;
-        self.floor.raise(page.block.header.height);
+        self.on_final(page.block.header.height);
         Ok((page, lines))
     }
 

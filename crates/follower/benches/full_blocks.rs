@@ -54,6 +54,7 @@ fn follow(dir: &Path, sources: &str) -> Result<()> {
         accounts: dir.join("accounts.bin"),
         data_dir: dir.join("data"),
         from_snapshot: false,
+        trusted_hash: None,
         retain_blocks: None,
         api: API.parse()?,
         sources: sources.split(',').map(str::parse).collect::<Result<_, _>>()?,

@@ -11,11 +11,13 @@ use anyhow::{Context, Result};
 use futures_util::StreamExt;
 use futures_util::future::join_all;
 use futures_util::stream::FuturesUnordered;
-use tidewater_chain::{Chain, Manifest};
-use tidewater_client::{Endpoint, Fault, Timing, within};
-use tidewater_ledger::Ledger;
+use tidewater_chain::Manifest;
+use tidewater_client::{Endpoint, Epochs, Fault, Timing, within};
+use tidewater_ledger::{Ledger, OpeningError};
 use tidewater_snapshot::{Bundle, restore};
 use tokio::time::{sleep, timeout};
+
+use crate::sources::check_rival;
 
 /// From each source. They fill a round trip of 200 ms at 14 MB/s.
 const BUNDLES_AT_ONCE: usize = 4;
@@ -25,38 +27,56 @@ const RETRY_PAUSE: Duration = Duration::from_secs(1);
 /// Honest validators keep a snapshot for less. Liars could serve theirs for ever, and as slowly as they liked.
 const INTERVALS_PER_ATTEMPT: u32 = 3;
 
+const BROKEN: &str =
+    "the snapshot is certified, but is no ledger, so most of the stake has broken the rules; report it";
+
 /// Does not give up until it has one.
-pub(crate) fn latest_ledger(chain: &Chain, sources: &[Endpoint]) -> Result<Ledger> {
+pub(crate) fn latest_ledger(epochs: &Epochs, sources: &[Endpoint]) -> Result<Ledger> {
+    let chain = epochs.chain();
     let limit = chain.slot_time() * chain.snapshot_blocks() as u32 * INTERVALS_PER_ATTEMPT;
     let attempts = async {
         loop {
-            let Some(manifest) = latest(chain, sources).await else {
+            let offer = latest(epochs, sources).await;
+            check_rival(epochs)?;
+            let Some(manifest) = offer else {
                 tracing::warn!("no source has a certified snapshot yet; only validators have them");
                 sleep(limit / 10).await;
                 continue;
             };
             tracing::info!(height = manifest.header.height, pages = manifest.pages, "fetching a snapshot");
             match timeout(limit.max(2 * BUNDLE_PATIENCE), download(sources, &manifest)).await {
-                Ok(pages) => return (manifest, pages),
+                Ok(pages) => match restore(chain, &manifest, pages, rand::random()) {
+                    // Its source has kept a change to itself.
+                    Err(OpeningError::UnknownEpoch) => sleep(RETRY_PAUSE).await,
+                    ledger => return ledger.context(BROKEN),
+                },
                 Err(_) => {
                     tracing::warn!("the snapshot did not come while validators kept it; trying the latest")
                 }
             }
         }
     };
-    let (manifest, pages) =
-        tokio::runtime::Builder::new_current_thread().enable_all().build()?.block_on(attempts);
-    restore(chain, &manifest, pages, rand::random()).context(
-        "the snapshot is certified, but is no ledger, so most of the stake has broken the rules; report it",
-    )
+    tokio::runtime::Builder::new_current_thread().enable_all().build()?.block_on(attempts)
 }
 
 /// An old snapshot has a good certificate too, so every source gets its chance.
-async fn latest(chain: &Chain, sources: &[Endpoint]) -> Option<Manifest> {
-    let offers =
-        join_all(sources.iter().map(|source| within(Timing::of(chain).request, source.snapshot()))).await;
-    let certified = offers.into_iter().flatten().filter(|certificate| certificate.verify(chain).is_ok());
-    certified.map(|certificate| certificate.manifest).max_by_key(|manifest| manifest.header.height)
+async fn latest(epochs: &Epochs, sources: &[Endpoint]) -> Option<Manifest> {
+    let ask = async |source: &Endpoint| {
+        let offered = within(Timing::of(epochs.chain()).request, offer(epochs, source)).await;
+        offered.inspect_err(|fault| tracing::warn!(%source, "this source {fault}")).ok()
+    };
+    let offers = join_all(sources.iter().map(ask)).await.into_iter().flatten();
+    offers.max_by_key(|it| it.header.height).filter(|it| it.header.height >= epochs.least_height())
+}
+
+/// The status comes second, so that it tells of every change that the snapshot names.
+async fn offer(epochs: &Epochs, source: &Endpoint) -> Result<Manifest, Fault> {
+    let certificate = source.snapshot().await;
+    epochs.on_status(source, &source.status().await?).await?;
+    let certificate = certificate?;
+    epochs.cover_slot(source, certificate.manifest.header.slot).await?;
+    certificate.verify(&**epochs.chain())?;
+    Ok(certificate.manifest)
 }
 
 async fn download(sources: &[Endpoint], manifest: &Manifest) -> Vec<Vec<u8>> {

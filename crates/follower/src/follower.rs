@@ -6,14 +6,14 @@ use std::sync::Arc;
 use std::thread::JoinHandle;
 
 use anyhow::{Context, Result, ensure};
-use tidewater_chain::{Chain, Height};
-use tidewater_client::{Client, Endpoint};
+use tidewater_chain::{Chain, Hash, Height};
+use tidewater_client::{Client, Endpoint, Epochs};
 use tidewater_server::{Halt, Listener, Metrics, Progress, RememberingVerifier, Server, Service, Signals};
 use tidewater_store::{Limits, Opened};
 use tokio::sync::{Semaphore, mpsc, oneshot};
 
 use crate::bootstrap;
-use crate::core::{Core, History, Input};
+use crate::core::{Core, History, Input, keep_epochs};
 use crate::handle::{BALANCE_PROOFS_AT_ONCE, Handle};
 use crate::index::Index;
 use crate::sources::{self, Sources};
@@ -28,6 +28,8 @@ const MAX_RECALLS: usize = 64;
 pub struct Config {
     /// The chain. It is all that the follower trusts.
     pub chain: Arc<Chain>,
+    /// The hash of an epoch that has begun. With it, keys that were retired by then cannot lead the follower astray.
+    pub trusted_hash: Option<Hash>,
     /// The opening balances.
     pub accounts: PathBuf,
     /// The folder for the chain and its indexes.
@@ -68,7 +70,8 @@ pub struct Follower {
 impl Follower {
     /// Opens the port and the data folder, fetches a snapshot if it is to, and starts the threads.
     pub fn start(config: Config) -> Result<Self> {
-        let Config { chain, accounts, data_dir, retain_blocks, from_snapshot, api, sources } = config;
+        let Config { chain, trusted_hash, accounts, data_dir, retain_blocks, from_snapshot, api, sources } =
+            config;
         let is_repeated = (1..sources.len()).any(|place| sources[..place].contains(&sources[place]));
         ensure!(!sources.is_empty(), "there is nobody to follow; name the APIs of several validators");
         ensure!(!is_repeated, "a source is named twice; name each once");
@@ -84,9 +87,10 @@ impl Follower {
         ensure!(tidewater_store::validator_of(&data_dir).is_none(), refusal);
         let mut store = tidewater_store::open(&data_dir, chain.clone(), &accounts, rand::random())?;
         ensure!(store.recovered.fence.is_none(), refusal);
+        let epochs = Arc::new(Epochs::new(chain.clone()).trusting(trusted_hash));
         let was_empty = store.ledger.tip().height == 0;
         if from_snapshot && was_empty {
-            leap(&mut store, &chain, &sources)?;
+            leap(&mut store, &epochs, &sources)?;
         }
         let (archive, height) = (store.archive.clone(), store.ledger.tip().height);
         let index = Arc::new(Index::open(
@@ -101,13 +105,13 @@ impl Follower {
         if was_empty {
             progress.on_lost_disk();
         }
-        let validators = Client::new(chain.clone(), sources.clone());
-        let sources = Arc::new(Sources::new(chain.clone(), sources, progress.clone()));
+        let validators = Client::with_epochs(epochs.clone(), sources.clone());
+        let sources = Arc::new(Sources::new(epochs, sources, progress.clone()));
         let (errands, work) = sources::errands(&sources, inbox.clone());
         let (nudge, nudges) = std::sync::mpsc::sync_channel(1);
         let (recalls, questions) = mpsc::channel(MAX_RECALLS);
         let history = History { retain_blocks, index: index.clone(), nudge_index: nudge };
-        let core = Core::new(store, errands, history, progress.clone(), metrics);
+        let core = Core::new(store, chain.clone(), errands, history, progress.clone(), metrics);
         let balance_turns = Semaphore::new(BALANCE_PROOFS_AT_ONCE);
         let handle = Arc::new(Handle {
             inbox,
@@ -149,12 +153,13 @@ impl Follower {
 }
 
 /// A crash leaves the folder at the snapshot, or as it was.
-fn leap(store: &mut Opened, chain: &Chain, sources: &[Endpoint]) -> Result<()> {
+fn leap(store: &mut Opened, epochs: &Epochs, sources: &[Endpoint]) -> Result<()> {
     // Its connections would end with its runtime, so it shares none. And the caller may be within a runtime itself.
-    let sources = sources.iter().map(|it| it.to_string().parse()).collect::<Result<Vec<_>, _>>()?;
+    let sources = Vec::from_iter(sources.iter().map(Endpoint::unshared));
     let fetched =
-        std::thread::scope(|scope| scope.spawn(|| bootstrap::latest_ledger(chain, &sources)).join());
+        std::thread::scope(|scope| scope.spawn(|| bootstrap::latest_ledger(epochs, &sources)).join());
     store.ledger = fetched.unwrap_or_else(|panic| std::panic::resume_unwind(panic))?;
+    keep_epochs(&mut store.log, epochs.chain(), 0).context("cannot write the epochs")?;
     store.log.leap(store.ledger.snapshot(), None).context("cannot write the snapshot")
 }
 

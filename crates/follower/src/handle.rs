@@ -5,7 +5,7 @@ use std::sync::Arc;
 use futures_util::future::BoxFuture;
 use tidewater_api::{Account, Code, Health, Phase, Problem, Status};
 use tidewater_archive::{Answer, Question};
-use tidewater_chain::{Address, BalanceProof, Batch, BlockId, Height, TransferId};
+use tidewater_chain::{Address, BalanceProof, Batch, BlockId, Height, TransferId, epoch_of};
 use tidewater_client::Client;
 use tidewater_server::{Asked, Backend, Mentions, NEAR_TIP_SLOTS, PATIENCE, Progress, Scrape, explain};
 use tokio::sync::{Semaphore, mpsc, oneshot};
@@ -102,7 +102,12 @@ impl Handle {
     }
 
     fn check_health(&self, status: &Status) -> Result<Health, Problem> {
-        let behind = self.sources.chain().timeline().distance(status.slot, status.finalized_slot);
+        let (timeline, frontier) = (self.sources.chain().timeline(), self.sources.frontier());
+        // Slots cannot be counted across a boundary block that has yet to come.
+        let behind = match epoch_of(frontier.slot) == epoch_of(status.slot) {
+            true => timeline.distance(status.slot, frontier.slot),
+            false => frontier.height.saturating_sub(status.height),
+        };
         let unindexed = status.height.saturating_sub(self.index.height());
         let heard = format!("it hears {} of its {} sources", heard(status), status.sources.len());
         let confirmed = status.sources.iter().filter(|source| source.since_moved_ms.is_some()).count();

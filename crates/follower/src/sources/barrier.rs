@@ -95,6 +95,7 @@ async fn pass(sources: &Sources, source: &Source, hops: u8) -> Result<Height, Fa
     let path = format!("/v1/barrier?hops={hops}&wait_ms={wait_ms}&nonce={nonce}");
     within(MAX_BARRIER_WAIT, async {
         let Barrier { height } = source.endpoint.get(&path).await?;
+        let height = height.max(sources.epochs.least_height());
         sources.stored(height).await;
         Ok(height)
     })

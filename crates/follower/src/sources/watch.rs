@@ -32,12 +32,13 @@ async fn listen(sources: &Sources, source: &Source) -> Result<(), Fault> {
     if status.chain_id != sources.chain().id() {
         return Err(Fault::OtherChain(status.chain_id));
     }
+    within(sources.timing.request, sources.epochs.on_status(&source.endpoint, &status)).await?;
     let known = sources.frontier().height;
     // It gives the final blocks that it holds, but cannot know yet whether there are later ones.
     if !status.serving {
         if status.height > known {
             let block = within(patience, Stretches::abridged(&source.endpoint, status.height, false)).await?;
-            advance(sources, status.height, &block.proof)?;
+            advance(sources, source, status.height, &block.proof).await?;
         }
         source.on_height(status.height, false);
         return Ok(());
@@ -54,7 +55,7 @@ async fn listen(sources: &Sources, source: &Source) -> Result<(), Fault> {
             Err(Fault::TimedOut) if height > status.height => break,
             answer => answer?.ok_or(Fault::Absent)?.proof,
         };
-        advance(sources, height, &proof)?;
+        advance(sources, source, height, &proof).await?;
         source.on_height(height, status.healthy || height > status.height);
         // A source that began far back could keep us checking old proofs for hours.
         if height + u64::from(NEAR_TIP_SLOTS) < sources.frontier().height {
@@ -66,8 +67,15 @@ async fn listen(sources: &Sources, source: &Source) -> Result<(), Fault> {
 }
 
 /// Checks that the chain has come to `height`, and moves the frontier as far as `proof` shows.
-fn advance(sources: &Sources, height: Height, proof: &FinalityProof) -> Result<(), Fault> {
+async fn advance(
+    sources: &Sources,
+    source: &Source,
+    height: Height,
+    proof: &FinalityProof,
+) -> Result<(), Fault> {
+    within(sources.timing.request, sources.epochs.cover(&source.endpoint, proof)).await?;
     let reached = Stretches::reached(proof, height, &sources.verifier)?;
+    sources.chain().on_final(&reached);
     if reached.height > sources.frontier().height {
         sources.frontier.send_replace(reached);
     }

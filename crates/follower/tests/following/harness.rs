@@ -18,6 +18,7 @@ pub(crate) struct Stage {
     pub(crate) follower: Option<Follower>,
     pub(crate) retain_blocks: Option<Height>,
     pub(crate) from_snapshot: bool,
+    pub(crate) trusted_hash: Option<tidewater_chain::Hash>,
     dir: TempDir,
 }
 
@@ -48,6 +49,7 @@ impl Stage {
             follower: None,
             retain_blocks: None,
             from_snapshot: false,
+            trusted_hash: None,
             dir: tempfile::tempdir().unwrap(),
         };
         let accounts = stage
@@ -109,6 +111,7 @@ impl Stage {
             data_dir: self.path("data"),
             retain_blocks: self.retain_blocks,
             from_snapshot: self.from_snapshot,
+            trusted_hash: self.trusted_hash,
             api,
             sources,
         }

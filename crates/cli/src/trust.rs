@@ -1,0 +1,82 @@
+//! What a command knows of the committee before it asks anyone: the genesis, the epochs of earlier runs, a file, a trusted hash.
+
+use std::path::{Path, PathBuf};
+use std::sync::Arc;
+
+use anyhow::{Context, Result, ensure};
+use tidewater_chain::{Chain, EpochsFileError, Hash};
+use tidewater_client::Epochs;
+
+use crate::files::{self, GenesisFile};
+use crate::output::{escaped, quote};
+
+/// The name of the epochs file beside a genesis.
+pub(crate) const EPOCHS_FILE: &str = "epochs.bin";
+
+#[derive(clap::Args)]
+pub(crate) struct TrustedHash {
+    /// The hash of a recent epoch, from someone you trust. Keys that were retired by then can forge nothing later
+    #[arg(long = "trusted-hash", value_name = "HASH", env = "TIDEWATER_TRUSTED_HASH")]
+    pub(crate) hash: Option<Hash>,
+}
+
+#[derive(clap::Args)]
+pub(crate) struct Trust {
+    /// The changes of committee, as `tidewater epochs` saves them [default: epochs.bin beside the genesis, if it is there]
+    #[arg(long, value_name = "FILE", env = "TIDEWATER_EPOCHS")]
+    epochs: Option<PathBuf>,
+    #[command(flatten)]
+    trusted: TrustedHash,
+}
+
+impl Trust {
+    /// Where the epochs file is, or would be.
+    pub(crate) fn file(&self, genesis: &GenesisFile) -> PathBuf {
+        self.epochs.clone().unwrap_or_else(|| genesis.path.with_file_name(EPOCHS_FILE))
+    }
+
+    /// For a command that can fetch the rest.
+    pub(crate) fn online(&self, genesis: &GenesisFile) -> Result<Epochs> {
+        let file = self.file(genesis);
+        self.open(genesis, (self.epochs.is_some() || file.exists()).then_some(&file))
+    }
+
+    /// The same, with these epochs `files`.
+    pub(crate) fn open(
+        &self,
+        genesis: &GenesisFile,
+        files: impl IntoIterator<Item: AsRef<Path>>,
+    ) -> Result<Epochs> {
+        let chain = Arc::new(files::read_chain(&genesis.path)?);
+        let mut epochs = Epochs::new(chain.clone()).trusting(self.trusted.hash);
+        if let Some(folder) = crate::checked::folder("XDG_STATE_HOME", ".local/state") {
+            epochs = epochs.remembered_in(folder.join(format!("{}.epochs", chain.id()))).map_err(escaped)?;
+        }
+        for path in files {
+            let path = path.as_ref();
+            match chain.read_epochs(&files::read_bytes(path)?, epochs.unreached()) {
+                // Nothing of it is taken, and a node may have the rest.
+                Err(EpochsFileError::Untrusted(_)) => {}
+                outcome => outcome.map_err(escaped).with_context(|| path.display().to_string())?,
+            }
+        }
+        Ok(epochs)
+    }
+
+    /// For a command that asks nobody.
+    pub(crate) fn offline(&self, genesis: &GenesisFile) -> Result<Arc<Chain>> {
+        let epochs = self.online(genesis)?;
+        ensure!(
+            epochs.unreached().is_none(),
+            "no known epoch has the trusted hash: {} is missing, behind or forged. Fetch it with `tidewater epochs`",
+            self.file(genesis).display()
+        );
+        Ok(epochs.chain().clone())
+    }
+
+    /// The options, for a command that is printed to be pasted into a shell.
+    pub(crate) fn to_paste(&self) -> String {
+        let file = self.epochs.iter().map(|path| format!(" --epochs {}", quote(path)));
+        file.chain(self.trusted.hash.map(|hash| format!(" --trusted-hash {hash}"))).collect()
+    }
+}

@@ -1,0 +1,201 @@
+//! Following the committee from one epoch to the next. See `docs/design/epochs.md`.
+
+use std::collections::HashMap;
+use std::path::PathBuf;
+use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
+use std::sync::{Arc, OnceLock};
+
+use parking_lot::Mutex;
+use tidewater_api::Status;
+use tidewater_chain::{
+    Chain, EpochChangeProof, EpochError, EpochNumber, FinalityProof, Hash, Height, ProofError, Slot, epoch_of,
+};
+
+use crate::location::Location;
+use crate::memory::{Memory, MemoryError};
+use crate::{Endpoint, Fault, Timing};
+
+/// The most that is held unchecked on the way to a trusted hash: a change a day for twenty years.
+const MAX_UNCHECKED_BYTES: usize = 16 << 20;
+
+/// Fetches a chain's epoch changes from nodes that it does not trust, and adds those that are proven to the chain.
+///
+/// It only ever extends what the chain knows. If it is shown a proven rival, every later call fails.
+#[derive(Debug)]
+pub struct Epochs {
+    chain: Arc<Chain>,
+    trusted: Option<Hash>,
+    memory: Option<Memory>,
+    /// The first height of the latest epoch that is known to have begun.
+    begun_at: AtomicU64,
+    rival: OnceLock<EpochChangeProof>,
+    /// Each node is asked by one caller at a time, and none waits for another node.
+    turns: Mutex<HashMap<Arc<Location>, Arc<tokio::sync::Mutex<()>>>>,
+}
+
+impl Epochs {
+    /// Goes on from what `chain` knows.
+    pub fn new(chain: Arc<Chain>) -> Self {
+        let (begun_at, rival, turns) = Default::default();
+        Self { chain, trusted: None, memory: None, begun_at, rival, turns }
+    }
+
+    /// Takes only changes that lead to the epoch with this `hash`, which must have begun. Keys that were retired by then can
+    /// forge no later height. No answer is given until some node, or a file, has supplied those changes.
+    pub fn trusting(self, hash: Option<Hash>) -> Self {
+        Self { trusted: hash, ..self }
+    }
+
+    /// Keeps the epochs that have begun in `file`, and takes those that are there. Guard it like the genesis.
+    pub fn remembered_in(self, file: PathBuf) -> Result<Self, MemoryError> {
+        let memory = Memory(file);
+        self.begun_at.fetch_max(memory.recall(&self.chain)?, Relaxed);
+        Ok(Self { memory: Some(memory), ..self })
+    }
+
+    /// The chain that it extends.
+    pub fn chain(&self) -> &Arc<Chain> {
+        &self.chain
+    }
+
+    /// The trusted hash, until the chain has an epoch with it.
+    pub fn unreached(&self) -> Option<Hash> {
+        self.trusted.filter(|_| self.trusted_epoch().is_none())
+    }
+
+    /// A proven change that contradicts a known one, if any has been seen.
+    pub fn rival(&self) -> Option<&EpochChangeProof> {
+        self.rival.get()
+    }
+
+    /// Nothing below this height is current, and retired keys may have forged it.
+    pub fn least_height(&self) -> Height {
+        let latest = self.chain.latest_epoch().number;
+        let announcer = self.chain.epoch(latest.saturating_sub(1).into());
+        let trusted = self.trusted_epoch().and_then(|number| self.chain.epoch(number.into()));
+        let heights = announcer.into_iter().chain(trusted).map(|epoch| epoch.first_height);
+        heights.fold(self.begun_at.load(Relaxed), Height::max)
+    }
+
+    /// The block at `height` is proven final.
+    pub(crate) fn on_final(&self, height: Height) {
+        let epoch = self.chain.epoch_at_height(height);
+        if self.begun_at.fetch_max(epoch.first_height, Relaxed) < epoch.first_height
+            && let Some(memory) = &self.memory
+        {
+            memory.keep(&self.chain, epoch.number);
+        }
+    }
+
+    /// Fetches what `node` has beyond the epochs that are known.
+    pub async fn fetch(&self, node: &Endpoint) -> Result<(), Fault> {
+        self.fetch_unless(node, false, || false).await
+    }
+
+    /// Sees that the epochs of an unchecked `proof` from `node` are known.
+    pub async fn cover(&self, node: &Endpoint, proof: &FinalityProof) -> Result<(), Fault> {
+        self.cover_slot(node, proof.descendants.last().unwrap_or(&proof.header).slot).await
+    }
+
+    /// Sees that the epoch of `slot` is known. Even if the committee is the same, the parameters may not be.
+    pub async fn cover_slot(&self, node: &Endpoint, slot: Slot) -> Result<(), Fault> {
+        let is_known = self.learn(node, epoch_of(slot)).await?;
+        is_known.then_some(()).ok_or(ProofError::UnknownEpoch.into())
+    }
+
+    /// Fetches the epochs up to `number` if need be, and says whether they are then known.
+    pub async fn learn(&self, node: &Endpoint, number: u64) -> Result<bool, Fault> {
+        let is_known = || self.chain.epoch(number).is_some() && self.trusted_epoch().is_some();
+        self.fetch_unless(node, false, is_known).await.map(|()| is_known())
+    }
+
+    /// Fetches what the `status` of `node` tells of: a later epoch, or another than the one that is known.
+    pub async fn on_status(&self, node: &Endpoint, status: &Status) -> Result<(), Fault> {
+        let agrees = || {
+            let ours = self.chain.epoch(status.epoch.into()).map(|epoch| epoch.hash);
+            ours.zip(status.epoch_hash).is_none_or(|(ours, theirs)| ours == theirs)
+        };
+        self.learn(node, u64::from(status.epoch) + u64::from(status.boundary_height.is_some())).await?;
+        self.fetch_unless(node, true, agrees).await?;
+        agrees().then_some(()).ok_or(Fault::Wrong("its epoch is none of this chain's"))
+    }
+
+    /// The epoch of the trusted hash, or else of the genesis. `None` until the chain has reached it.
+    fn trusted_epoch(&self) -> Option<EpochNumber> {
+        let hash = self.trusted.unwrap_or(self.chain.id());
+        self.chain.epochs().find(|epoch| epoch.hash == hash).map(|epoch| epoch.number)
+    }
+
+    async fn fetch_unless(
+        &self,
+        node: &Endpoint,
+        from_first: bool,
+        is_needless: impl Fn() -> bool,
+    ) -> Result<(), Fault> {
+        if self.rival().is_none() && !is_needless() {
+            let turns = self.turns.lock().entry(node.location.clone()).or_default().clone();
+            let _turn = turns.lock().await;
+            if !is_needless() {
+                // Boxed, for it is rare, and would else be part of every request's future.
+                Box::pin(self.download(node, from_first)).await?;
+            }
+        }
+        self.rival().map_or(Ok(()), |rival| Err(Fault::Rival(rival.change.epoch)))
+    }
+
+    async fn download(&self, node: &Endpoint, from_first: bool) -> Result<(), Fault> {
+        let (chain, timing) = (&self.chain, Timing::of(&self.chain));
+        let known = if from_first || self.trusted_epoch().is_none() {
+            chain.epoch_at(0)
+        } else {
+            chain.latest_epoch()
+        };
+        let (mut number, mut hash) = (known.number, known.hash);
+        let (mut unchecked, mut held, mut may_restart) = (Vec::new(), 0, number > 0);
+        'pages: loop {
+            let page = timing.persist_slowly(|| node.epochs(number + 1)).await?;
+            let is_last = !page.more || page.proofs.is_empty();
+            for proof in page.proofs {
+                let proposal = &proof.change.approved.proposal;
+                if (proof.change.epoch, proposal.previous) != (number + 1, hash) {
+                    if !std::mem::take(&mut may_restart) {
+                        return Err(Fault::Wrong("its epoch changes do not follow each other"));
+                    }
+                    // Its changes may part from ours at an earlier one.
+                    (number, hash) = (0, chain.id());
+                    continue 'pages;
+                }
+                (number, hash) = (number + 1, proof.change.hash(&chain.id()));
+                held += borsh::object_length(&proof).map_err(Fault::malformed)?;
+                unchecked.push(proof);
+                if self.trusted == Some(hash) || self.trusted_epoch().is_some() {
+                    held = 0;
+                    for proof in std::mem::take(&mut unchecked) {
+                        self.add(proof)?;
+                        tokio::task::yield_now().await;
+                    }
+                }
+            }
+            if is_last || held > MAX_UNCHECKED_BYTES {
+                return self.trusted_epoch().map(drop).ok_or(Fault::Untrusted);
+            }
+        }
+    }
+
+    fn add(&self, proof: EpochChangeProof) -> Result<(), Fault> {
+        let (chain, number) = (&self.chain, proof.change.epoch);
+        if chain.epoch(number.into()).is_some_and(|known| known.hash == proof.change.hash(&chain.id())) {
+            return Ok(());
+        }
+        match chain.extend(proof.clone()) {
+            Ok(_) => Ok(()),
+            Err(EpochError::Rival(_)) if self.trusted_epoch() >= Some(number) => Err(Fault::Untrusted),
+            Err(EpochError::Rival(_)) => {
+                self.memory.iter().for_each(|memory| memory.keep_rival(chain, &proof));
+                let _ = self.rival.set(proof);
+                Err(Fault::Rival(number))
+            }
+            Err(error) => Err(Fault::of_change(error)),
+        }
+    }
+}
