@@ -2,6 +2,7 @@
 
 import { money, struct, u64 } from "./codec.js";
 import { hasCode } from "./errors.js";
+import { BalanceProof } from "./formats.js";
 import type { Api } from "./http.js";
 import { ensureReached, type Tip } from "./tip.js";
 import { verifyBalance, type ProvenBalance } from "./verify.js";
@@ -31,17 +32,23 @@ export class Balances {
 
   /** From the latest snapshot of a majority, or else from the first one that is late enough. */
   async proven(address: string, since: number | undefined, signal?: AbortSignal): Promise<ProvenBalance> {
-    const { chain, floor, validators } = this.tip;
+    const { chain, epochs, floor, validators } = this.tip;
     const [path, least] = [`/v1/accounts/${address}/proof`, Math.max(this.#snapshotHeight, since ?? 0)];
     const [answers, current] = [new Map<string, ProvenBalance>(), [] as Balance[]];
+    const fetch = async (api: Api) => {
+      const proof = BalanceProof.read(await api.request(path));
+      await epochs.coverSlot(api, proof.snapshot.manifest.header.slot);
+      return verifyBalance(chain, address, proof);
+    };
     const question = async (api: Api, endIn = (_: number) => {}) => {
       if (since === undefined) {
+        await this.tip.checkChain(api);
         const claim = await read(api, address, Math.max(floor, await this.tip.barrier(api)));
         // A liar could otherwise name a height that no snapshot will reach.
         if (claim.height > this.tip.floor) await this.tip.proveAt(api, claim.height);
         current.push(claim);
       }
-      answers.set(api.url, verifyBalance(chain, address, await api.request(path)));
+      answers.set(api.url, await fetch(api));
       // One of two may be paused.
       if (2 * answers.size >= validators.count) endIn(validators.options.patienceMs);
     };
@@ -50,13 +57,15 @@ export class Balances {
       await validators.ask(question, signal);
       await validators.survey(question, signal);
     }
+    // The keys of an epoch that has ended may have leaked.
+    const present = since === undefined ? epochs.leastHeight : 0;
     const wanted = ({ balance }: Balance) =>
-      Math.max(least, ...current.filter((it) => it.balance !== balance).map((it) => it.height));
+      Math.max(least, present, ...current.filter((it) => it.balance !== balance).map((it) => it.height));
     let latest = [...answers.values()].reduce((best, other) => (other.height > best.height ? other : best));
     while (latest.height < wanted(latest)) {
       const next = latest.height + 1;
       const later = async (api: Api) => {
-        const answer = verifyBalance(chain, address, await api.sparing().since(next).request(path));
+        const answer = await fetch(api.sparing().since(next));
         ensureReached(answer.height, next);
         return answer;
       };

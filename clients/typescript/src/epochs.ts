@@ -13,7 +13,8 @@ import { claimedFinal, verifyCertificate, verifyProof } from "./verify.js";
 const MAGIC = utf8ToBytes("tidewater/epochs");
 const ACTIVATION_DELAY_WINDOWS = 4;
 
-const hashOf = (chain: Chain, change: EpochChange): Hash => hash(chain.message("change", EpochChange.bytes(change)));
+export const hashOf = (chain: Chain, change: EpochChange): Hash =>
+  hash(chain.message("change", EpochChange.bytes(change)));
 
 /** The height of the boundary block that a reconfiguration block at `height` fixes. */
 function boundaryAfter(chain: Chain, height: number): number {

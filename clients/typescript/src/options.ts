@@ -13,18 +13,25 @@ export interface Options {
    * stop at a refusal: it goes on to a receipt or to `Expired`. A payment that is held up for that long must be made again.
    */
   till?: boolean;
-  /** Hears of each failure that is passed over. An `Invalid` means that the validator lied, unless its check is `UnknownEpoch`. */
+  /** Hears of each failure that is passed over. An `Invalid` means that the validator lied. */
   onFailure?: (api: string, failure: Error) => void;
+  /** The hash of an epoch that has begun. Keys that were retired by then can forge no later height. */
+  trustedHash?: string;
+  /** Called when a later epoch is seen to have begun. Keep both, for `readEpochs` and `trustedHash` at the next start. */
+  onEpoch?: (epochsFile: Uint8Array, hash: string) => void;
 }
 
 type Rule = [expected: string, holds: (value: unknown) => boolean];
 
 const DURATION: Rule = ["a number of milliseconds above 0", (value) => typeof value === "number" && value > 0];
+const FUNCTION: Rule = ["a function", (value) => typeof value === "function"];
 const RULES = new Map<string, Rule>([
   ["patienceMs", DURATION],
   ["timeoutMs", DURATION],
   ["till", ["true or false", (value) => typeof value === "boolean"]],
-  ["onFailure", ["a function", (value) => typeof value === "function"]],
+  ["onFailure", FUNCTION],
+  ["trustedHash", ["a string", (value) => typeof value === "string"]],
+  ["onEpoch", FUNCTION],
 ]);
 
 function demand(holds: unknown, message: string): asserts holds {

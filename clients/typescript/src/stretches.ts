@@ -8,6 +8,7 @@ import { ensure, hasCode } from "./errors.js";
 import type { Validators } from "./failover.js";
 import { Header, type FinalityProof } from "./formats.js";
 import type { Api } from "./http.js";
+import type { Epochs } from "./learning.js";
 import { inTurns } from "./steps.js";
 import { checkAncestors, checkProof } from "./verify.js";
 
@@ -44,6 +45,7 @@ export class Stretches {
   constructor(
     readonly chain: Chain,
     readonly validators: Validators,
+    readonly epochs: Epochs,
   ) {}
 
   /**
@@ -51,6 +53,7 @@ export class Stretches {
    * it. The others are asked too, so a liar can keep us reading headers only while no honest one answers.
    */
   async complete(api: Api, proof: unknown): Promise<unknown> {
+    await this.epochs.cover(api, proof);
     const { height } = gapIn(proof) ?? {};
     if (height === undefined) return proof;
     // No honest node gives that proof, so none would end the walk.
@@ -81,7 +84,8 @@ export class Stretches {
 
   /** From the certificates backwards, so that a liar can make us hold only true headers. */
   async #fetch(api: Api, height: number): Promise<FinalityProof> {
-    const check = (proof: unknown) => inTurns(checkProof(this.chain, proof), api.signal);
+    const check = (proof: unknown) =>
+      this.epochs.cover(api, proof).then(() => inTurns(checkProof(this.chain, proof), api.signal));
     // Each header is followed by its parent.
     const backwards = ({ header, descendants }: FinalityProof) => [header, ...descendants].reverse();
     const first = await pageFrom(api, height);

@@ -7,6 +7,7 @@ import { ensure, hasCode, Problem } from "./errors.js";
 import type { Validators } from "./failover.js";
 import type { Header } from "./formats.js";
 import type { Api } from "./http.js";
+import type { Epochs } from "./learning.js";
 import { inTurns } from "./steps.js";
 import { ABRIDGED, gapIn } from "./stretches.js";
 import { checkProof } from "./verify.js";
@@ -45,6 +46,7 @@ export class Tip {
   constructor(
     readonly chain: Chain,
     readonly validators: Validators,
+    readonly epochs: Epochs,
   ) {}
 
   /** The highest proven height. No answer to a call that begins now may be of a lower one. */
@@ -54,12 +56,15 @@ export class Tip {
 
   /** Takes note of a header that is proven final. */
   note(header: Header): void {
+    this.epochs.note(header);
     if (header.height > this.floor) this.#header = structuredClone(header);
   }
 
   /** An answer with no proof does not show which chain it is about. */
   async checkChain(api: Api): Promise<void> {
-    if ((await api.request("/v1/status")).chain_id !== this.chain.id) throw new Error("it serves another chain");
+    const status = await api.request("/v1/status");
+    if (status.chain_id !== this.chain.id) throw new Error("it serves another chain");
+    await this.epochs.onStatus(api, status);
   }
 
   /** On the node's word, no block that was final anywhere before this request is above the height that it gives. */
@@ -71,7 +76,7 @@ export class Tip {
         ? new Problem("outdated", 0, "has no read barrier; upgrade this node")
         : error;
     });
-    return u64.read(answer.height);
+    return Math.max(u64.read(answer.height), this.epochs.leastHeight);
   }
 
   /** Has the follower itself prove that this chain has come to `height`. All who wait for one block share its proof. */
@@ -118,6 +123,9 @@ export class Tip {
       const status = await api.request("/v1/status");
       if (status.healthy === false) this.validators.demote(api.url);
       if (status.serving === false) throw new Problem("catching_up");
+      await this.epochs.onStatus(api, status);
+      // Retired keys can give a block any date.
+      ensureReached(u64.read(status.height), this.epochs.leastHeight);
       return { height: u64.read(status.height), isOld: this.#isOld(status.unix_ms) };
     };
     const fromStatus = async (api: Api) => sight(api, (await statusOf(api)).height);
@@ -171,6 +179,7 @@ export class Tip {
           throw hasCode(error, ["not_found", "malformed"]) ? new Problem("catching_up") : error;
         });
     });
+    await this.epochs.cover(api, proof);
     if (isNeedless()) return height;
     const { header } = await inTurns(checkProof(this.chain, gapIn(proof)?.end ?? proof), api.signal);
     ensure(header.height >= height, "WrongBlock", `this block is not at height ${height}`);

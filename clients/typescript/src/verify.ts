@@ -130,9 +130,19 @@ export function* checkReceipt(chain: Chain, json: unknown, awaitedId?: string): 
   return { ...receipt, block: yield* checkProof(chain, fields.block) };
 }
 
-/** Proves that a transfer is final. Without `awaitedId`, it is up to you to see that it is the right one. */
-export const verifyReceipt = (chain: Chain, json: unknown, awaitedId?: string): Receipt =>
-  atOnce(checkReceipt(checkChain(chain), json, awaitedId));
+/**
+ * Proves that a transfer is final. Without `awaitedId`, it is up to you to see that it is the right one.
+ * Its height must be at least `notBefore`. Keys that were retired by then can forge no such receipt.
+ */
+export function verifyReceipt(chain: Chain, json: unknown, awaitedId?: string, notBefore = 0): Receipt {
+  const receipt = atOnce(checkReceipt(checkChain(chain), json, awaitedId));
+  ensure(
+    receipt.block.header.height >= u64.read(notBefore),
+    "WrongBlock",
+    `this receipt is before height ${notBefore}`,
+  );
+  return receipt;
+}
 
 export function* checkBlock(chain: Chain, height: number, json: unknown): Steps<Block> {
   const fields = readObject(json);

@@ -104,7 +104,7 @@ impl Stage {
         for &conduct in conducts {
             sources.push(self.world.serve(conduct).await);
         }
-        let (chain, api) = (self.world.test.chain.clone(), ([127, 0, 0, 1], 0).into());
+        let (chain, api) = (self.world.test.chain.at_genesis().into(), ([127, 0, 0, 1], 0).into());
         Config {
             chain,
             accounts: self.path("accounts.bin"),
@@ -126,7 +126,7 @@ impl Stage {
     }
 
     pub(crate) fn client(&self) -> Client {
-        Client::new(self.world.test.chain.clone(), vec![self.endpoint()])
+        Client::new(self.world.test.chain.at_genesis().into(), vec![self.endpoint()])
     }
 
     pub(crate) async fn status_when(&self, what: &str, holds: impl Fn(&Status) -> bool) -> Status {

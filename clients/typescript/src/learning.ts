@@ -1,0 +1,132 @@
+// Fetches a chain's epoch changes from nodes that it does not trust. It only ever extends what the chain knows.
+
+import { epochOf, type Chain, type Epoch } from "./chain.js";
+import { items, readObject, u32 } from "./codec.js";
+import { Turns } from "./deadline.js";
+import { epochsFile, extendChain, hashOf } from "./epochs.js";
+import { ensure, Invalid } from "./errors.js";
+import { EpochChangeProof, Hash, Header } from "./formats.js";
+import type { Api } from "./http.js";
+import type { Options } from "./options.js";
+import { inTurns, type Steps } from "./steps.js";
+
+/** The most that is held unchecked on the way to a trusted hash: a change a day for twenty years. */
+const MOST_UNCHECKED_BYTES = 16 << 20;
+
+export class Epochs {
+  readonly #trusted: Hash;
+  readonly #onEpoch: Options["onEpoch"];
+  /** Each node is asked by one caller at a time, and none waits for another node. */
+  readonly #turns = new Map<string, Turns>();
+  /** The latest epoch of which a block is proven. */
+  #begun = 0;
+  /** Once a rival change is proven, nothing is believed. */
+  #rival?: Invalid;
+
+  constructor(
+    readonly chain: Chain,
+    { trustedHash = chain.id, onEpoch }: Options = {},
+  ) {
+    this.#trusted = Hash.read(trustedHash);
+    this.#onEpoch = onEpoch;
+  }
+
+  /** Nothing below this height is current, and retired keys may have forged it. */
+  get leastHeight(): number {
+    const { epochs } = this.chain;
+    return Math.max(...[epochs[this.#begun], epochs.at(-2), this.#trustedEpoch].map((it) => it?.firstHeight ?? 0));
+  }
+
+  /** Takes note of a header that is proven final. */
+  note({ slot }: Header): void {
+    const { number, hash } = this.chain.epochAt(slot);
+    if (number <= this.#begun) return;
+    this.#begun = number;
+    // Apart from this call, so that what it throws is not taken for a node's failure.
+    if (this.#onEpoch) queueMicrotask(() => this.#onEpoch!(epochsFile(this.chain), hash));
+  }
+
+  /** Sees that the epochs of an unchecked `proof` from `api` are known. */
+  async cover(api: Api, proof: unknown): Promise<void> {
+    const { header, descendants } = readObject(proof);
+    return this.coverSlot(api, Header.read(items(descendants).at(-1) ?? header).slot);
+  }
+
+  /** Even if the committee of a later epoch is the same, its parameters may not be. */
+  async coverSlot(api: Api, slot: number): Promise<void> {
+    await this.#learn(api, epochOf(slot));
+    ensure(this.chain.epochs[epochOf(slot)], "UnknownEpoch", "the node has no epoch change that leads to its proof");
+  }
+
+  /** Fetches what a node's status tells of: a later epoch, or another than the one that is known. */
+  async onStatus(api: Api, status: Record<string, unknown>): Promise<void> {
+    const number = u32.read(status.epoch ?? 0);
+    const agrees = () => [undefined, status.epoch_hash ?? this.chain.id].includes(this.chain.epochs[number]?.hash);
+    await this.#learn(api, number + Number(typeof status.boundary_height === "number"));
+    await this.#fetchUnless(api, true, agrees);
+    ensure(agrees(), "WrongEpoch", "the node's epoch is none of this chain's");
+  }
+
+  get #trustedEpoch(): Epoch | undefined {
+    return this.chain.epochs.find(({ hash }) => hash === this.#trusted);
+  }
+
+  #learn(api: Api, number: number): Promise<void> {
+    return this.#fetchUnless(api, false, () => Boolean(this.chain.epochs[number] && this.#trustedEpoch));
+  }
+
+  async #fetchUnless(api: Api, fromFirst: boolean, isNeedless: () => boolean): Promise<void> {
+    if (!this.#rival && !isNeedless()) {
+      const turns = this.#turns.get(api.url) ?? new Turns(1);
+      this.#turns.set(api.url, turns);
+      const giveBack = await turns.take(api.signal);
+      try {
+        if (!isNeedless()) await this.#download(api, this.chain.epochs.at(fromFirst || !this.#trustedEpoch ? 0 : -1)!);
+      } finally {
+        giveBack();
+      }
+    }
+    if (this.#rival) throw this.#rival;
+  }
+
+  async #download(api: Api, known: Epoch): Promise<void> {
+    let [{ number, hash }, held] = [known, 0];
+    const unchecked: EpochChangeProof[] = [];
+    for (let more = true; more && held <= MOST_UNCHECKED_BYTES;) {
+      const page = await api
+        .sparing()
+        .since(undefined)
+        .request(`/v1/epochs?from=${number + 1}`);
+      more = page.more === true && items(page.proofs).length > 0;
+      for (const unread of items(page.proofs)) {
+        const proof = EpochChangeProof.read(unread);
+        const follows = proof.change.epoch === number + 1 && proof.change.approved.proposal.previous === hash;
+        // Its changes may part from ours at an earlier one.
+        if (!follows && known.number > 0) return this.#download(api, this.chain.epochs[0]!);
+        ensure(follows, "Gap", "the node's epoch changes do not follow each other");
+        [number, hash] = [number + 1, hashOf(this.chain, proof.change)];
+        unchecked.push(proof);
+        if (hash === this.#trusted || this.#trustedEpoch) await inTurns(this.#add(unchecked.splice(0)), api.signal);
+        else held += EpochChangeProof.bytes(proof).length;
+      }
+    }
+    const cause = "it is behind or lying, or the hash is mistyped or another chain's";
+    ensure(this.#trustedEpoch, "Untrusted", `the node has no epoch with the trusted hash: ${cause}`);
+  }
+
+  *#add(proofs: EpochChangeProof[]): Steps<void> {
+    for (const proof of proofs) {
+      const known = this.chain.epochs[proof.change.epoch];
+      if (known?.hash === hashOf(this.chain, proof.change)) continue;
+      const isOpen = proof.change.epoch > (this.#trustedEpoch?.number ?? 0);
+      ensure(isOpen, "Untrusted", "the node's epoch changes do not lead to the trusted hash");
+      try {
+        extendChain(this.chain, proof);
+      } catch (error) {
+        if (error instanceof Invalid && error.check === "Rival") this.#rival = Object.assign(error, { cause: proof });
+        throw error;
+      }
+      yield;
+    }
+  }
+}

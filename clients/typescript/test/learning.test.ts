@@ -1,0 +1,74 @@
+// A client that knows only the genesis, among nodes that have changed their committee, and keys that have retired.
+
+import assert from "node:assert/strict";
+import { test, type TestContext } from "node:test";
+import { Chain, Client, extendChain, readEpochs, verifyReceipt, type Options } from "../src/index.js";
+import { readVectors } from "./harness.js";
+import { balancer, nodeAt, PAID_AT, receipt, shop, type Node } from "./nodes.js";
+import { fastFinal } from "./secrets.js";
+
+const vectors = await readVectors();
+const fresh = () => new Chain(vectors.genesis, vectors.chain_id);
+const proofs = vectors.epochs.slice(1).map((it: any) => it.proof);
+const rival = vectors.epoch_changes.find((it: any) => it.error === "Rival").input.proof;
+const trustedHash: string = vectors.epochs.at(-1).hash;
+
+/** A node in the epoch that `changes` lead to. It gives them one to a page. */
+function nodeAfter(changes: any[]): Node {
+  const chain = fresh();
+  for (const change of changes) extendChain(chain, change);
+  const { number, hash, firstHeight: height } = chain.epochs.at(-1)!;
+  const header = { ...vectors.blocks[0].header, slot: number * 1e10 + 1, height };
+  const proof = { header, descendants: [], finality: fastFinal(chain, chain.blockId(header)) };
+  return ({ pathname, searchParams }) => {
+    const from = Number(searchParams.get("from"));
+    if (pathname !== "/v1/epochs") return [200, { chain_id: chain.id, height, epoch: number, epoch_hash: hash, proof }];
+    if (searchParams.size > 1) return [400, { code: "malformed" }];
+    return [200, { proofs: changes.slice(from - 1, from), more: from < changes.length }];
+  };
+}
+const [honest, height] = [nodeAfter(proofs), vectors.epochs.at(-1).first_height];
+const forked = nodeAfter([...proofs.slice(0, rival.change.epoch - 1), rival]);
+
+/** A client whose calls end with the first failure of a node. */
+async function strict(context: TestContext, nodes: Node[], options: Options = {}) {
+  const end = new AbortController();
+  const onFailure = (_: string, failure: Error) => end.abort(failure);
+  return [new Client(fresh(), [await balancer(context, nodes)], { ...options, onFailure }), end.signal] as const;
+}
+
+test("a client fetches the epochs that a proof needs, and hands them over to be kept", async (context) => {
+  const kept = fresh();
+  const [client, signal] = await strict(context, [honest], { onEpoch: (file, hash) => readEpochs(kept, file, hash) });
+  assert.equal((await client.slot(proofs.length * 1e10 + 1, signal))?.status, "final");
+  assert.equal(kept.epochs.at(-1)!.hash, trustedHash);
+});
+
+test("with a trusted hash, retired keys give no height, no balance and no epoch", async (context) => {
+  const founders: Node = (url, request) => (url.pathname === "/v1/epochs" ? honest : nodeAt(PAID_AT))(url, request);
+  for (const [node, words] of [
+    [founders, /catching_up/],
+    [forked, /Untrusted/],
+  ] as const) {
+    const [client, signal] = await strict(context, [node], { trustedHash });
+    await assert.rejects(client.height(signal), words);
+    assert.equal(client.chain.epochs.length, node === forked ? 1 : vectors.epochs.length);
+    const [other, otherSignal] = await strict(context, [node], { trustedHash });
+    await assert.rejects(other.balance(shop, otherSignal), words);
+  }
+});
+
+test("after a proven rival a client believes nobody", async (context) => {
+  const [nodes, heard, end] = [[honest], [] as string[], new AbortController()];
+  const onFailure = (_: string, { message }: Error) => ((nodes[0] = honest), heard.push(message) > 1 && end.abort());
+  const client = new Client(fresh(), [await balancer(context, nodes)], { onFailure });
+  assert.equal(await client.height(), height);
+  nodes[0] = forked;
+  await assert.rejects(client.height(end.signal));
+  for (const message of heard) assert.match(message, /^Rival/);
+});
+
+test("a payee refuses a receipt from before its invoice", () => {
+  verifyReceipt(fresh(), receipt, undefined, PAID_AT);
+  assert.throws(() => verifyReceipt(fresh(), receipt, undefined, PAID_AT + 1), /before height/);
+});

@@ -1,0 +1,140 @@
+//! A follower and its clients, which begin with only the genesis, across changes of committee.
+
+use std::sync::Arc;
+
+use tidewater_api::Position;
+use tidewater_chain::testing::{TestChain, entry};
+use tidewater_chain::{Chain, Change, Member};
+use tidewater_client::{Client, Epochs, Error, Fault, MemoryError};
+
+use crate::fake::Conduct;
+use crate::harness::{Stage, shop};
+
+/// A chain whose epochs can be short.
+fn founded() -> Stage {
+    let test = TestChain::new(&[1; 5]);
+    let mut genesis = test.chain.genesis().clone();
+    (genesis.protocol, genesis.parameters.replay_window) = (2, 10);
+    Stage::on(TestChain { chain: Chain::reopen(genesis).unwrap().into(), ..test }, 3)
+}
+
+/// Admits a member, and goes on into the new epoch.
+fn admit(stage: &Stage, stake: u64) {
+    let next = stage.world.test.chain.latest_epoch().committee.ids().count() as u16;
+    let first_height = stage.world.reconfigure(Change::Admit(Member { stake, entry: entry(next) }));
+    stage.grow(first_height + 3 - stage.world.height());
+}
+
+fn fresh(stage: &Stage) -> Epochs {
+    Epochs::new(stage.world.test.chain.at_genesis().into())
+}
+
+async fn client_of(epochs: &Arc<Epochs>, stage: &Stage, conduct: Conduct) -> Client {
+    Client::with_epochs(epochs.clone(), vec![stage.world.serve(conduct).await])
+}
+
+fn fault<T: std::fmt::Debug>(outcome: Result<T, Error>) -> Fault {
+    let Err(Error::Unanswered(mut faults)) = outcome else { panic!("it was answered: {outcome:?}") };
+    faults.remove(0).1
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 1)]
+async fn it_follows_two_changes_and_keeps_them_across_a_restart() {
+    let mut stage = founded();
+    stage.follow(&[Conduct::Honest]).await;
+    stage.caught_up().await;
+    let (mut pages, mut listed) = (stage.client().statements(shop(), Position::start_of(1)), Vec::new());
+    admit(&stage, 7);
+    admit(&stage, 9);
+    stage.assert_true().await;
+    while listed.len() < stage.truth().len() {
+        listed.extend(pages.next().await.iter().flat_map(|page| &page.transfers).map(|it| it.transfer));
+    }
+    assert_eq!(listed, stage.truth());
+
+    stage.follow(&[Conduct::Dead]).await;
+    assert!(stage.client().block(stage.world.height()).await.unwrap().is_some());
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 1)]
+async fn it_begins_at_a_later_committees_snapshot_and_not_at_the_founders_fork() {
+    let (mut stage, fork) = (founded(), founded());
+    admit(&stage, 7);
+    fork.grow(stage.world.height() + 21);
+    (stage.from_snapshot, stage.trusted_hash) = (true, Some(stage.world.test.chain.latest_epoch().hash));
+    let mut config = stage.config(&[Conduct::Honest]).await;
+    config.sources.insert(0, fork.world.serve(Conduct::Honest).await);
+    stage.follower = Some(tidewater_follower::Follower::start(config).unwrap());
+    stage.stop();
+
+    stage.grow(2);
+    stage.follow(&[Conduct::Lacking(stage.world.height() - 1)]).await;
+    assert_eq!(stage.caught_up().await.epoch_hash, stage.trusted_hash);
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 1)]
+async fn a_proven_rival_stops_a_reader_unless_its_trusted_hash_rules_that_out() {
+    let (mut stage, fork) = (founded(), founded());
+    admit(&stage, 7);
+    admit(&fork, 8);
+    let trusted = Some(stage.world.test.chain.latest_epoch().hash);
+
+    let epochs = Arc::new(fresh(&stage));
+    let honest = client_of(&epochs, &stage, Conduct::Honest).await;
+    assert_eq!(honest.height().await, Ok(stage.world.height()));
+    assert_eq!(fault(client_of(&epochs, &fork, Conduct::Honest).await.height().await), Fault::Rival(1));
+    assert_eq!(fault(honest.proof(1).await), Fault::Rival(1));
+
+    let epochs = Arc::new(fresh(&stage).trusting(trusted));
+    for _before_and_after_it_knows_the_epoch in 0..2 {
+        assert_eq!(fault(client_of(&epochs, &fork, Conduct::Honest).await.height().await), Fault::Untrusted);
+        assert_eq!(
+            client_of(&epochs, &stage, Conduct::Honest).await.height().await,
+            Ok(stage.world.height())
+        );
+    }
+
+    stage.follow(&[Conduct::Honest]).await;
+    stage.caught_up().await;
+    stage.stop();
+    let mut config = stage.config(&[Conduct::Honest]).await;
+    config.sources.push(fork.world.serve(Conduct::Honest).await);
+    stage.follower = Some(tidewater_follower::Follower::start(config).unwrap());
+    stage.status_when("it sees the rival", |it| it.sources[1].fault.is_some()).await;
+    let error = format!("{:#}", stage.follower.take().unwrap().stop().unwrap_err());
+    assert!(error.contains("two different changes to epoch 1") && error.contains("\"rival\""), "{error}");
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 1)]
+async fn a_client_that_remembers_an_epoch_takes_nothing_earlier_as_current() {
+    let (stage, fork) = (founded(), founded());
+    admit(&stage, 7);
+    let (file, wanted) = (stage.path("kept"), stage.world.test.chain.latest_epoch().first_height);
+    let remembering = || fresh(&stage).remembered_in(file.clone()).map(Arc::new);
+    client_of(&remembering().unwrap(), &stage, Conduct::Honest).await.height().await.unwrap();
+
+    // The founders go on as if nothing had been announced.
+    fork.grow(wanted - 1 - fork.world.height());
+    let client = client_of(&remembering().unwrap(), &fork, Conduct::Honest).await;
+    assert_eq!(fault(client.height().await), Fault::Behind { height: wanted - 1, wanted });
+    fork.grow(1);
+    assert!(matches!(fault(client.height().await), Fault::Forged(_)));
+
+    let mut bytes = std::fs::read(&file).unwrap();
+    bytes[60] ^= 1;
+    std::fs::write(&file, &bytes).unwrap();
+    assert!(matches!(remembering(), Err(MemoryError::Invalid(..))));
+    assert_eq!(std::fs::read(&file).unwrap(), bytes);
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 1)]
+async fn with_a_trusted_hash_it_passes_no_barrier_below_that_epoch() {
+    let mut stage = founded();
+    admit(&stage, 7);
+    let epoch = stage.world.test.chain.latest_epoch().clone();
+    stage.trusted_hash = Some(epoch.hash);
+    stage.follow(&[Conduct::Stale(epoch.first_height - 1)]).await;
+    stage.status_when("it has the old epoch", |it| it.height == epoch.first_height - 1).await;
+    tokio::time::sleep(std::time::Duration::from_secs(1)).await;
+    assert!(stage.endpoint().barrier().await.is_err() && stage.client().balance(&shop()).await.is_err());
+}
