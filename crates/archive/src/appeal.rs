@@ -8,7 +8,7 @@ use std::io;
 use std::sync::Arc;
 
 use rand::Rng;
-use tidewater_chain::{ValidatorId, ValidatorSet};
+use tidewater_chain::{MAX_VALIDATORS, ValidatorId, ValidatorSet};
 use tidewater_rotor::{Time, Urn};
 
 use crate::catalogue::Catalogue;
@@ -18,9 +18,8 @@ use crate::in_use::InUse;
 use crate::library::Library;
 use crate::maker::messages_to_all;
 use crate::policy::{BUSY_TICK, GIFT_BYTES, OFFERED_VOLUMES, PATIENCE, RESPITE, time_for};
-use crate::roll::Roll;
-use crate::shelf::Label;
-use crate::{Counter, Message, Parcel, Volume};
+use crate::poll::round_time;
+use crate::{Code, Counter, Message, Parcel, Volume};
 
 /// A share must be this many times smaller than its volume to be worth the peers' trouble.
 const LEAST_SAVING: usize = 3;
@@ -65,9 +64,10 @@ pub(crate) struct Appeal {
 }
 
 impl Appeal {
-    /// `None` if our share is too large a part of the history.
+    /// `None` if our share is too large a part of the history, or if we are leaving.
     pub(crate) fn new(cx: &mut Context) -> Option<Self> {
-        let (code, validators) = (&cx.terms.code, cx.terms.committee().size());
+        let committee = Some(&cx.terms.latest().committee).filter(|it| it.contains(cx.terms.me))?;
+        let (code, validators) = (Code::new(committee), committee.count());
         (code.pieces(cx.terms.me).len() * LEAST_SAVING <= code.needed()).then(|| Self {
             first_peer: cx.rng.random_range(0..validators),
             count: 0,
@@ -76,8 +76,8 @@ impl Appeal {
             ready: InUse::new(),
             pickups: BTreeMap::new(),
             pickup_at: cx.now,
-            records: vec![Record::default(); validators],
-            line: Line::new(validators),
+            records: vec![Record::default(); MAX_VALIDATORS],
+            line: Line::new(),
         })
     }
 
@@ -86,7 +86,11 @@ impl Appeal {
             self.unanswered.remove(peer);
             let end = cx.terms.volume_of(cx.disk.first()).min(first.saturating_add(OFFERED_VOLUMES));
             let is_new = |&&volume: &&Volume| !self.is_coming(volume);
-            if let Some(&volume) = library.shelf.lacking().range(first.min(end)..end).find(is_new) {
+            if let Some(&volume) = library.shelf.lacking().range(first.min(end)..end).find(is_new)
+                && let layout = cx.terms.layout(volume)
+                // Until a boundary we keep two committees' shares, and a donor makes only the later's.
+                && layout.due == layout.shares_of(cx.terms.me)
+            {
                 cx.send(peer, Message::Accept(volume));
             }
         }
@@ -150,17 +154,18 @@ impl Appeal {
 
     /// Asks each of so many `peers` once in a round, but none whose last gift still waits.
     fn appeal(&mut self, cx: &mut Context, peers: usize) {
-        let validators = cx.terms.committee().size();
+        let members = Vec::from_iter(cx.terms.latest().committee.ids());
+        let validators = members.len();
         while self.appeal_at <= cx.now {
             let place = self.count % validators;
-            let peer = ((self.first_peer + place) % validators) as ValidatorId;
+            let peer = members[(self.first_peer + place) % validators];
             let is_free = !self.is_shunned(cx.now, peer) && self.ready.peek(peer).is_none();
             if place < peers && peer != cx.terms.me && is_free && !cx.outlook.is_swamped {
                 self.unanswered.insert(peer);
                 cx.send(peer, Message::Appeal);
             }
             let from = if cx.now > self.appeal_at + BUSY_TICK { cx.now } else { self.appeal_at };
-            self.appeal_at = from + Roll::round_time(cx.terms) / validators as u32;
+            self.appeal_at = from + round_time(cx.terms) / validators as u32;
             self.count += 1;
         }
     }
@@ -173,7 +178,7 @@ impl Appeal {
         let donors = self.ready.0.iter().filter(|&(peer, &(_, volume))| {
             !self.pickups.contains_key(peer) && !self.is_shunned(cx.now, *peer) && !self.is_coming(volume)
         });
-        let donors: Urn = donors.map(|(&peer, _)| (peer, cx.terms.committee().stake(peer))).collect();
+        let donors: Urn = donors.map(|(&peer, _)| (peer, cx.terms.roster().stake(peer).max(1))).collect();
         let Some(peer) = donors.draw(cx.rng, 1).into_iter().next() else { return };
         let Some(volume) = self.ready.remove(peer) else { return };
         let (catalogue, download, gift, catalogue_due) = (None, None, None, cx.now + PATIENCE);
@@ -190,7 +195,8 @@ impl Appeal {
         let mut failed = Vec::new();
         for (&peer, pickup) in &mut self.pickups {
             pickup.catalogue = pickup.catalogue.take().or_else(|| library.catalogue(cx, pickup.volume));
-            let bytes = pickup.catalogue.as_ref().map(|it| it.manifest.gift_bytes(cx.terms, cx.terms.me));
+            let layout = cx.terms.layout(pickup.volume);
+            let bytes = pickup.catalogue.as_ref().map(|it| it.manifest.gift_bytes(&layout, &layout.due));
             if let Some(bytes) = bytes.filter(|&bytes| pickup.bytes == 0 && bytes <= room) {
                 (pickup.download, pickup.bytes, room) =
                     (Some(Download::new(Some(bytes))), bytes, room - bytes);
@@ -213,16 +219,16 @@ impl Appeal {
             return Ok(None);
         };
         let record = &mut self.records[usize::from(peer)];
-        let Some((cells, leaves, path)) = catalogue.manifest.open_gift(cx.terms, &gift) else {
+        let Some(shares) = catalogue.manifest.open_gift(&cx.terms.layout(volume), &gift) else {
             record.failures = MOST_FAILURES;
             self.shun(cx.now, peer);
             cx.count(Counter::Forgeries, 1);
             return Ok(None);
         };
         record.failures = record.failures.saturating_sub(1);
-        cx.disk.append(volume, cells)?;
-        let label = Label { catalogue: Arc::new(catalogue.updated(cx).0), leaves, path };
-        library.shelf.put(cx, volume, &label)?;
+        if !library.shelf.add(cx, volume, catalogue.updated(cx).0, &shares)? {
+            return Ok(None);
+        }
         for counter in [Counter::SharesMade, Counter::SharesRemade, Counter::SharesTaken] {
             cx.count(counter, 1);
         }

@@ -1,5 +1,6 @@
 //! What every validator keeps whole of a volume: its blocks' headers and certificates, and the root of all its cells.
 
+use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
 use std::sync::Arc;
 
@@ -7,13 +8,14 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use bytes::Bytes;
 use tidewater_chain::merkle::Tree;
 use tidewater_chain::{
-    Batch, Block, Body, Domain, Finality, Hash, Header, Height, TRANSFER_BYTES, Transfer, ValidatorId, merkle,
+    Batch, Block, Body, Domain, Finality, Hash, Header, Height, TRANSFER_BYTES, Transfer, merkle,
 };
 
 use crate::context::{Context, Terms};
 use crate::index::{KEY_BYTES, Key};
-use crate::policy::{STRIPE_BYTES, STRIPE_KEYS};
-use crate::{Disk, Grade};
+use crate::layout::Layout;
+use crate::policy::{STRIPE_BYTES, stripe_keys};
+use crate::{Disk, Grade, ShareId};
 
 /// All honest validators make the same one of a volume, so its digest can be taken from any stake that must include one.
 #[derive(Debug, Clone, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
@@ -85,10 +87,23 @@ pub(crate) fn decode_block(chain_id: &Hash, header: Header, transfers: &[u8]) ->
 }
 
 /// The tree that a manifest has the root of, from the `leaves` of all validators' cells of each stripe.
-pub(crate) fn tree_of_shares(terms: &Terms, leaves: &[Vec<Hash>]) -> Tree {
+pub(crate) fn tree_of_shares(layout: &Layout, leaves: &[Vec<Hash>]) -> Tree {
     let root = |holder| Tree::new(&Vec::from_iter(leaves.iter().map(|all| all[holder]))).root();
-    Tree::new(&Vec::from_iter((0..terms.committee().size()).map(root)))
+    Tree::new(&Vec::from_iter((0..layout.committee.size()).map(root)))
 }
+
+/// What proves the cells of one share.
+#[derive(Debug, Clone, Default, BorshSerialize, BorshDeserialize)]
+pub(crate) struct Part {
+    pub(crate) leaves: Vec<Hash>,
+    /// From their root to the manifest's.
+    pub(crate) path: Vec<Hash>,
+}
+
+pub(crate) type Parts = BTreeMap<ShareId, Part>;
+
+/// Some shares that are in memory, each with its cells.
+pub(crate) type Shares<'a> = BTreeMap<ShareId, (Part, Vec<&'a [u8]>)>;
 
 impl Manifest {
     pub(crate) fn digest(&self, chain_id: &Hash) -> Hash {
@@ -99,28 +114,36 @@ impl Manifest {
     pub(crate) fn lengths(&self) -> Vec<usize> {
         let blocks = block_stripes(&self.headers).into_iter().map(|places| bytes_of(&self.headers[places]));
         let keys = bytes_of(&self.headers) / TRANSFER_BYTES;
-        let index = (0..keys).step_by(STRIPE_KEYS).map(|start| (keys - start).min(STRIPE_KEYS) * KEY_BYTES);
+        let each = stripe_keys(keys);
+        let index = (0..keys).step_by(each).map(|start| (keys - start).min(each) * KEY_BYTES);
         blocks.chain(index).collect()
     }
 
-    /// The size of `holder`'s share as a gift.
-    pub(crate) fn gift_bytes(&self, terms: &Terms, holder: ValidatorId) -> usize {
-        let cells = self.lengths().into_iter().map(|length| terms.code.cell_bytes(holder, length));
-        cells.sum::<usize>() + merkle::depth(terms.committee().size()) * size_of::<Hash>()
+    /// The size of some `shares` as a gift.
+    pub(crate) fn gift_bytes(&self, layout: &Layout, shares: &BTreeSet<ShareId>) -> usize {
+        let (lengths, path) = (self.lengths(), merkle::depth(layout.committee.size()) * size_of::<Hash>());
+        let cells =
+            |share| lengths.iter().map(|&length| layout.code.cell_bytes(share, length)).sum::<usize>();
+        shares.iter().map(|&share| cells(share) + path).sum()
     }
 
-    /// The cells in a `gift`, their leaves and their path, if they are truly ours.
-    pub(crate) fn open_gift<'a>(
-        &self,
-        terms: &Terms,
-        gift: &'a [u8],
-    ) -> Option<(&'a [u8], Vec<Hash>, Vec<Hash>)> {
-        let mut rest = gift;
-        let leaf = |length| rest.split_off(..terms.code.cell_bytes(terms.me, length)).map(merkle::leaf);
-        let leaves: Vec<_> = self.lengths().into_iter().map(leaf).collect::<Option<_>>()?;
-        let path: Vec<_> = rest.as_chunks().0.iter().copied().map(Hash).collect();
-        let root = merkle::climb(Tree::new(&leaves).root(), terms.me.into(), terms.committee().size(), &path);
-        (root == Some(self.root)).then_some((&gift[..gift.len() - rest.len()], leaves, path))
+    /// The shares in a `gift`, if they are truly those that are due to us.
+    pub(crate) fn open_gift<'a>(&self, layout: &Layout, mut gift: &'a [u8]) -> Option<Shares<'a>> {
+        let mut shares = Shares::from_iter(layout.due.iter().map(|&share| (share, Default::default())));
+        for length in self.lengths() {
+            for (&share, (part, cells)) in &mut shares {
+                let cell = gift.split_off(..layout.code.cell_bytes(share, length))?;
+                part.leaves.push(merkle::leaf(cell));
+                cells.push(cell);
+            }
+        }
+        let size = layout.committee.size();
+        for (&share, (Part { leaves, path }, _)) in &mut shares {
+            *path = hashes(gift.split_off(..merkle::depth(size) * size_of::<Hash>())?);
+            merkle::climb(Tree::new(leaves).root(), share.into(), size, path)
+                .filter(|&it| it == self.root)?;
+        }
+        Some(shares)
     }
 
     /// The place in the volume of one of its blocks.
@@ -143,9 +166,14 @@ impl Manifest {
     }
 }
 
-/// What any one holder's cell of a stripe must be like, as a parcel: its two Merkle paths, then its bytes.
-#[derive(Debug, Clone, Copy)]
+fn hashes(bytes: &[u8]) -> Vec<Hash> {
+    bytes.as_chunks().0.iter().copied().map(Hash).collect()
+}
+
+/// What any one share's cell of a stripe must be like, as a parcel: its two Merkle paths, then its bytes.
+#[derive(Clone)]
 pub(crate) struct Pattern {
+    pub(crate) layout: Arc<Layout>,
     root: Hash,
     stripe: usize,
     stripes: usize,
@@ -154,26 +182,41 @@ pub(crate) struct Pattern {
 }
 
 impl Pattern {
-    pub(crate) fn of(manifest: &Manifest, stripe: u8) -> Option<Self> {
+    pub(crate) fn of(terms: &Terms, manifest: &Manifest, stripe: u8) -> Option<Self> {
         let (lengths, stripe) = (manifest.lengths(), usize::from(stripe));
-        Some(Self { root: manifest.root, stripe, stripes: lengths.len(), length: *lengths.get(stripe)? })
+        let layout = terms.layout(terms.volume_of(manifest.headers.first()?.height));
+        Some(Self {
+            layout,
+            root: manifest.root,
+            stripe,
+            stripes: lengths.len(),
+            length: *lengths.get(stripe)?,
+        })
     }
 
-    pub(crate) fn path_bytes(&self, terms: &Terms) -> usize {
-        (merkle::depth(self.stripes) + merkle::depth(terms.committee().size())) * size_of::<Hash>()
+    pub(crate) fn path_bytes(&self) -> usize {
+        (merkle::depth(self.stripes) + merkle::depth(self.layout.committee.size())) * size_of::<Hash>()
     }
 
-    pub(crate) fn parcel_bytes(&self, terms: &Terms, holder: ValidatorId) -> usize {
-        self.path_bytes(terms) + terms.code.cell_bytes(holder, self.length)
+    pub(crate) fn parcel_bytes(&self, share: ShareId) -> usize {
+        self.path_bytes() + self.layout.code.cell_bytes(share, self.length)
     }
 
-    pub(crate) fn fits(&self, terms: &Terms, holder: ValidatorId, parcel: &[u8]) -> bool {
-        let Some((path, cell)) = parcel.split_at_checked(self.path_bytes(terms)) else { return false };
-        let path: Vec<_> = path.as_chunks().0.iter().copied().map(Hash).collect();
+    pub(crate) fn fits(&self, share: ShareId, parcel: &[u8]) -> bool {
+        let Some((path, cell)) = parcel.split_at_checked(self.path_bytes()) else { return false };
+        let path = hashes(path);
         let (inner, outer) = path.split_at(merkle::depth(self.stripes));
-        let share = merkle::climb(merkle::leaf(cell), self.stripe, self.stripes, inner);
-        share.and_then(|share| merkle::climb(share, holder.into(), terms.committee().size(), outer))
+        let root = merkle::climb(merkle::leaf(cell), self.stripe, self.stripes, inner);
+        root.and_then(|root| merkle::climb(root, share.into(), self.layout.committee.size(), outer))
             == Some(self.root)
+    }
+
+    /// The cell in a parcel that fits. What proves it is added to its share's `part`.
+    pub(crate) fn unpack<'a>(&self, parcel: &'a [u8], part: &mut Part) -> &'a [u8] {
+        let (path, cell) = parcel.split_at(self.path_bytes());
+        part.leaves.push(merkle::leaf(cell));
+        part.path = hashes(path).split_off(merkle::depth(self.stripes));
+        cell
     }
 }
 
@@ -240,5 +283,23 @@ impl Catalogue {
             }
         }
         true
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use tidewater_chain::{DEFAULT_BLOCK_LIMIT, MAX_BLOCK_LIMIT};
+
+    use super::*;
+    use crate::policy::MAX_VOLUME_BLOCKS;
+
+    #[test]
+    fn the_stripes_of_the_fullest_volume_are_numbered_in_one_byte() {
+        let stripes = |transfers: usize| {
+            let headers =
+                vec![Header { transfers: transfers as u32, ..Header::GENESIS }; MAX_VOLUME_BLOCKS as usize];
+            Manifest { headers, first_keys: Vec::new(), root: Hash::ZERO }.lengths().len()
+        };
+        assert_eq!([stripes(DEFAULT_BLOCK_LIMIT), stripes(MAX_BLOCK_LIMIT)], [111, 255]);
     }
 }

@@ -1,14 +1,19 @@
 //! What every part of the archivist works with.
 
+use std::cell::RefCell;
+use std::collections::BTreeMap;
 use std::ops::RangeInclusive;
 use std::sync::Arc;
 
 use rand_chacha::ChaCha8Rng;
-use tidewater_chain::{Chain, Committee, Finality, Header, Height, ValidatorId, Verifier};
+use tidewater_chain::{
+    Chain, Committee, Epoch, EpochNumber, Finality, Header, Height, ValidatorId, Verifier,
+};
 use tidewater_rotor::Time;
 
+use crate::layout::{Era, Layout};
 use crate::policy::{CALLS_AHEAD, MAX_VOLUME_BLOCKS, MOST_VOLUMES_AHEAD, SWAMPED_COST};
-use crate::{Code, Counter, Custody, Disk, Message, Outlook, Output};
+use crate::{Counter, Custody, Disk, Message, Outlook, Output};
 
 /// Volume `v` holds the blocks from height `v * volume_blocks + 1` on.
 pub type Volume = u64;
@@ -19,29 +24,62 @@ pub fn volume_blocks(chain: &Chain) -> Height {
     (chain.replay_window() / 4).clamp(1, MAX_VOLUME_BLOCKS)
 }
 
-/// What never changes.
+/// What changes only with the committee.
 pub(crate) struct Terms {
     pub(crate) chain: Arc<Chain>,
-    /// Whose stake the volumes are coded for.
-    pub(crate) committee: Arc<Committee>,
     pub(crate) verifier: Arc<dyn Verifier>,
     pub(crate) me: ValidatorId,
-    pub(crate) code: Code,
+    /// That, and the ids of our member's other keys.
+    pub(crate) own_ids: Vec<ValidatorId>,
     pub(crate) retained: Height,
+    era: Era,
+    layouts: RefCell<BTreeMap<EpochNumber, Arc<Layout>>>,
 }
 
 impl Terms {
-    pub(crate) fn committee(&self) -> &Committee {
-        &self.committee
+    pub(crate) fn new(
+        chain: Arc<Chain>,
+        verifier: Arc<dyn Verifier>,
+        me: ValidatorId,
+        retained: Height,
+    ) -> Self {
+        let member = chain.epochs().filter_map(|it| it.committee.member(me)).last();
+        let ids = chain.epochs().filter_map(|it| it.committee.validator_of(member?));
+        let mut own_ids = Vec::from_iter([me].into_iter().chain(ids.filter(|&id| id != me)));
+        own_ids.dedup();
+        let era = Era { latest: chain.latest_epoch().number, ..Era::default() };
+        Self { chain, verifier, me, own_ids, retained, era, layouts: RefCell::default() }
     }
 
-    pub(crate) fn peers(&self) -> impl Iterator<Item = ValidatorId> {
-        self.committee().ids().filter(|&id| id != self.me)
+    pub(crate) fn era(&self) -> Era {
+        self.era
+    }
+
+    pub(crate) fn enter(&mut self, era: Era) {
+        self.era = era;
+        self.layouts.get_mut().clear();
+    }
+
+    /// The epoch whose committee is to keep the archive.
+    pub(crate) fn latest(&self) -> &Epoch {
+        self.chain.epoch(self.era.latest.into()).expect("a chain forgets no epoch")
+    }
+
+    /// How `volume` is coded, and who keeps it.
+    pub(crate) fn layout(&self, volume: Volume) -> Arc<Layout> {
+        let epoch = self.chain.epoch_at_height(*self.heights(volume).start());
+        let new = || Arc::new(Layout::new(&self.chain, epoch, self.era, self.me));
+        self.layouts.borrow_mut().entry(epoch.number).or_insert_with(new).clone()
+    }
+
+    /// All who may keep any share. Their weights only share out attention.
+    pub(crate) fn roster(&self) -> Arc<Committee> {
+        self.layout(0).roster().clone()
     }
 
     /// How many volumes may be sent for beyond the one in hand.
     pub(crate) fn volumes_ahead(&self) -> usize {
-        (CALLS_AHEAD / self.committee().size()).min(MOST_VOLUMES_AHEAD)
+        (CALLS_AHEAD / self.roster().count()).min(MOST_VOLUMES_AHEAD)
     }
 
     /// The volume of a block above the genesis.
@@ -94,7 +132,10 @@ impl Context<'_> {
     pub(crate) fn custody(&self, volume: Volume) -> Custody {
         let (first, last) = self.terms.heights(volume).into_inner();
         if first >= self.disk.first() {
-            Custody::Whole
+            let has_left = !(self.terms.chain.epochs().skip(self.terms.era.present as usize))
+                .any(|it| it.committee.contains(self.terms.me));
+            // A leaver's validator soon stops serving blocks.
+            if has_left { Custody::LeftBehind } else { Custody::Whole }
         } else if self.is_rescued(volume) {
             Custody::LeftBehind
         } else if first > self.disk.base() {

@@ -4,13 +4,13 @@
 //! lost its disk fetches only what they make. We draw each volume ourselves, and rebuild it once for all who lack it. So
 //! more askers, true or false, make no more work, and none can keep us at a volume that is of no use to the others.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 use bytes::Bytes;
 use rand::Rng;
 use rand::seq::SliceRandom;
-use tidewater_chain::{Hash, ValidatorId};
+use tidewater_chain::{Hash, MAX_VALIDATORS, ValidatorId};
 use tidewater_rotor::Time;
 
 use crate::catalogue::{Pattern, tree_of_shares};
@@ -20,9 +20,9 @@ use crate::gather::StripeGathering;
 use crate::in_use::InUse;
 use crate::library::Library;
 use crate::policy::{DONATING_STEP, GIFT_BYTES, MOST_DONATING_RATE, OFFERED_VOLUMES, RESPITE, TIMEOUT};
-use crate::roll::Roll;
+use crate::poll::round_time;
 use crate::shelf::{Share, Shelf};
-use crate::{Counter, Message, Outlook, Parcel, Volume};
+use crate::{Counter, Message, Outlook, Parcel, ShareId, Volume};
 
 /// The shares of one volume that wait to be fetched, by whose they are.
 pub(crate) type Gifts = InUse<Volume, BTreeMap<ValidatorId, Bytes>>;
@@ -39,9 +39,8 @@ struct Offer {
 struct Job {
     volume: Volume,
     ours: Arc<Share>,
-    /// Whom it is for, and the cells of each so far.
-    askers: Vec<ValidatorId>,
-    cells: Vec<Vec<u8>>,
+    /// Whom it is for, with the shares of each, and their cells so far.
+    askers: Vec<(ValidatorId, BTreeSet<ShareId>, Vec<u8>)>,
     /// For each stripe so far, the leaf of each validator's cell.
     leaves: Vec<Vec<Hash>>,
     gathering: Option<StripeGathering>,
@@ -55,20 +54,19 @@ impl Job {
     /// A share's size goes by stake, and so does the room here.
     fn new(cx: &mut Context, shelf: &mut Shelf, offer: Offer) -> Option<Self> {
         let volume = *offer.accepted.values().min()?;
-        shelf.word(cx, volume).share?;
+        shelf.word(cx, volume).0.share?;
         let ours = shelf.share(cx, volume)?;
         let mut askers = Vec::from_iter(offer.accepted.iter().filter(|it| *it.1 == volume).map(|it| *it.0));
         askers.shuffle(cx.rng);
-        let (mut room, mut cells) = (GIFT_BYTES, Vec::new());
-        askers.retain(|&asker| {
-            let bytes = ours.label.catalogue.manifest.gift_bytes(cx.terms, asker);
-            let Some(left) = room.checked_sub(bytes) else { return false };
-            room = left;
-            cells.push(Vec::with_capacity(bytes));
-            true
-        });
+        let (mut room, layout) = (GIFT_BYTES, cx.terms.layout(volume));
+        let askers = Vec::from_iter(askers.into_iter().filter_map(|asker| {
+            let shares = Some(layout.shares_of(asker)).filter(|it| !it.is_empty())?;
+            let bytes = ours.label.catalogue.manifest.gift_bytes(&layout, &shares);
+            room = room.checked_sub(bytes)?;
+            Some((asker, shares, Vec::with_capacity(bytes)))
+        }));
         let (leaves, gathering, gives_up_at) = (Vec::new(), None, cx.now + RESPITE);
-        (!askers.is_empty()).then_some(Self { volume, ours, askers, cells, leaves, gathering, gives_up_at })
+        (!askers.is_empty()).then_some(Self { volume, ours, askers, leaves, gathering, gives_up_at })
     }
 
     fn parcel(&self) -> Parcel {
@@ -78,26 +76,35 @@ impl Job {
     /// Codes a stripe if it is here, and otherwise asks for more of it. Says whether all are coded.
     fn step(&mut self, cx: &mut Context, shelf: &mut Shelf, line: &mut Line) -> bool {
         let (parcel, stripe) = (self.parcel(), self.leaves.len() as u8);
-        let Some(pattern) = Pattern::of(&self.ours.label.catalogue.manifest, stripe) else { return true };
-        let gathering = self.gathering.get_or_insert_with(|| {
-            let own = shelf.cell(cx, self.volume, stripe);
-            StripeGathering::new(cx, line, parcel, pattern, own)
-        });
+        let Some(pattern) = Pattern::of(cx.terms, &self.ours.label.catalogue.manifest, stripe) else {
+            return true;
+        };
+        let layout = pattern.layout.clone();
+        let gathering =
+            self.gathering.get_or_insert_with(|| StripeGathering::new(cx, (shelf, line), parcel, pattern));
         line.begin_turn(cx.now, gathering.sources.awaited());
         if let Some(bytes) = gathering.pump(cx, line) {
-            self.leaves.push(cx.terms.code.encode_onto(&bytes, &self.askers, &mut self.cells));
+            // Neighbours on the line may both keep a share.
+            let all = Vec::from_iter(BTreeSet::from_iter(self.askers.iter().flat_map(|it| &it.1).copied()));
+            let mut cells = vec![Vec::new(); all.len()];
+            self.leaves.push(layout.code.encode_onto(&bytes, &all, &mut cells));
+            let cells = BTreeMap::from_iter(all.into_iter().zip(cells));
+            for (_, shares, gift) in &mut self.askers {
+                shares.iter().for_each(|share| gift.extend_from_slice(&cells[share]));
+            }
             (self.gathering, self.gives_up_at) = (None, cx.now + RESPITE);
         }
         false
     }
 
     fn into_gifts(self, cx: &Context) -> BTreeMap<ValidatorId, Bytes> {
-        let tree = tree_of_shares(cx.terms, &self.leaves);
-        let gift = |(asker, mut cells): (ValidatorId, Vec<u8>)| {
-            cells.extend(tree.path(asker.into()).iter().flat_map(|hash| hash.0));
+        let tree = tree_of_shares(&cx.terms.layout(self.volume), &self.leaves);
+        let gift = |(asker, shares, mut cells): (ValidatorId, BTreeSet<ShareId>, Vec<u8>)| {
+            cells
+                .extend(shares.into_iter().flat_map(|share| tree.path(share.into())).flat_map(|hash| hash.0));
             (asker, cells.into())
         };
-        self.askers.into_iter().zip(self.cells).map(gift).collect()
+        self.askers.into_iter().map(gift).collect()
     }
 }
 
@@ -120,13 +127,13 @@ fn is_occupied(cx: &Context, library: &Library) -> bool {
 }
 
 impl Donor {
-    pub(crate) fn new(validators: usize) -> Self {
+    pub(crate) fn new() -> Self {
         Self {
             gifts: InUse::new(),
             offer: None,
             job: None,
-            answer_at: vec![Time::ZERO; validators],
-            line: Line::new(validators),
+            answer_at: vec![Time::ZERO; MAX_VALIDATORS],
+            line: Line::new(),
             rate: DONATING_STEP,
             adjust_at: Time::ZERO,
         }
@@ -137,7 +144,7 @@ impl Donor {
     }
 
     pub(crate) fn on_appeal(&mut self, cx: &mut Context, library: &Library, peer: ValidatorId) {
-        let (answer_at, round) = (&mut self.answer_at[usize::from(peer)], Roll::round_time(cx.terms));
+        let (answer_at, round) = (&mut self.answer_at[usize::from(peer)], round_time(cx.terms));
         if cx.now < *answer_at || library.shelf.surveyed() == 0 || is_occupied(cx, library) {
             return;
         }
@@ -159,8 +166,9 @@ impl Donor {
     }
 
     pub(crate) fn on_refused(&mut self, from: ValidatorId, parcel: Parcel) {
+        let (parcel, share) = parcel.split(from);
         if let Some(gathering) = gathering_of(&mut self.job, parcel) {
-            gathering.sources.on_refused(from);
+            gathering.sources.on_refused((from, share));
         }
     }
 
@@ -171,9 +179,10 @@ impl Donor {
         parcel: Parcel,
         chunk: (u32, u16, &[u8]),
     ) {
+        let (parcel, share) = parcel.split(from);
         if let Some(gathering) = gathering_of(&mut self.job, parcel)
-            && let Some(bytes) = gathering.sources.on_chunk(cx.now, &mut self.line, from, chunk)
-            && !gathering.take(cx, from, bytes)
+            && let Some(bytes) = gathering.sources.on_chunk(cx.now, &mut self.line, (from, share), chunk)
+            && !gathering.take(share, bytes)
         {
             self.line.on_forgery(cx, from);
         }

@@ -88,15 +88,13 @@ impl Feeder {
 
     fn is_dropped(&mut self, cx: &mut Context, library: &mut Library, volume: Volume) -> bool {
         if volume >= self.dropped_below {
-            let (terms, lacks) = (cx.terms, |word: &Word| word.custody != Custody::Whole);
-            let roll = library.roll(cx, volume);
-            let mut stake = roll.stake(terms, lacks);
+            let lacks = |word: &Word| word.custody != Custody::Whole;
             // After damage we lack blocks of which we have a share, and there may be no peer to say so too. Those who are
             // there hear first that we lack them, for they may need our word.
-            if roll.has_gone_round() && lacks(&library.shelf.word(cx, volume)) {
-                stake += terms.committee().stake(terms.me);
-            }
-            if terms.committee().reaches(stake, quorum::SOME_HONEST) {
+            let we_lack =
+                library.roll(cx, volume).has_gone_round() && lacks(&library.shelf.word(cx, volume).0);
+            let roll = library.roll(cx, volume);
+            if roll.most(roll.those(lacks).chain(we_lack.then_some(cx.terms.me))) >= quorum::SOME_HONEST {
                 self.dropped_below = volume + 1;
             }
         }

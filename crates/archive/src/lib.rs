@@ -3,7 +3,7 @@
 //! The final chain is cut into **volumes** of a few dozen blocks, and each volume into **stripes**. A stripe is coded
 //! into one **cell** for each validator, sized by stake, so that the cells of any 40% of the stake give it back. A
 //! validator's cells of one volume are its **share**. It drops the volume's blocks only if its disk is short of room, and
-//! 80% of the stake has told it that their shares are durable.
+//! 80% of the stake has told it that their shares are durable. When the committee changes, shares are handed on whole.
 //!
 //! An [`Archivist`] does all of that for one validator, apart from consensus. It has no sockets, clocks, threads or
 //! unseeded randomness, and reaches the disk only through the [`Disk`] that it is lent. So the node and the simulator drive
@@ -18,15 +18,20 @@ mod donor;
 mod download;
 mod feeder;
 mod gather;
+mod handover;
+mod heir;
 mod in_use;
 mod index;
 mod io;
+mod label;
+mod layout;
 mod library;
 mod maker;
 mod mender;
 mod message;
 mod outline;
 mod policy;
+mod poll;
 mod question;
 mod rescue;
 mod roll;
@@ -40,6 +45,7 @@ pub use archivist::{Archivist, Setup};
 pub use code::Code;
 pub use context::{Volume, volume_blocks};
 pub use io::{Answer, Counter, Disk, Outlook, Output, Question};
-pub use message::{Custody, Grade, Message, Parcel, Word};
+pub use layout::{ShareId, overlaps};
+pub use message::{Custody, Grade, Message, Parcel, Standing, Word};
 pub use policy::{CHUNK_BYTES, DEFAULT_RETAINED_BLOCKS, MAX_QUESTIONS, OFFERED_VOLUMES, check_retention};
 pub use stock::{Shortfall, Stock};

@@ -1,7 +1,6 @@
 //! Remaking the shares of volumes whose blocks we do not hold, as fast as the line can spare.
 //!
 //! Until that is done the validator counts as gone for those volumes, so the pace decides how fast disks can be replaced.
-//! Only our own look at the network raises or lowers it.
 
 use std::io;
 use std::time::Duration;
@@ -13,21 +12,20 @@ use tidewater_rotor::Time;
 use crate::appeal::Appeal;
 use crate::catalogue::{block_stripes, bytes_of};
 use crate::context::Context;
+use crate::download::Throttle;
 use crate::library::Library;
 use crate::maker::Maker;
 use crate::policy::{
-    LEAST_REMAKING_RATE, MOST_REMAKING_RATE, MOST_VOLUMES_AHEAD, PATIENCE, REMAKING_STEP, REST, STRIPE_BYTES,
-    TIMEOUT, time_for,
+    LEAST_REMAKING_RATE, MOST_VOLUMES_AHEAD, PATIENCE, REST, STRIPE_BYTES, TIMEOUT, time_for,
 };
 use crate::route::Route;
-use crate::{Outlook, Volume, rescue};
+use crate::{Volume, rescue};
 
 /// How it has gone since shares were first found lacking.
 struct Spell {
     began_at: Time,
-    /// Bytes of history a second, and when that is next adjusted.
-    rate: u64,
-    adjust_at: Time,
+    /// In bytes of history.
+    throttle: Throttle,
     /// The shares that we have made ourselves, and the history that they took. Nothing says that donors will go on, so
     /// what is left is reckoned from these.
     shares: u32,
@@ -36,29 +34,13 @@ struct Spell {
 
 impl Spell {
     fn new(now: Time) -> Self {
-        Self { began_at: now, rate: LEAST_REMAKING_RATE, adjust_at: now, shares: 0, bytes: 0 }
-    }
-
-    /// Once a slot, takes a little more of the line while it has no queues, and gives much back when it has. If it
-    /// `is_stuck`, asking for more would only make that worse.
-    fn adjust_rate(&mut self, cx: &Context, is_stuck: bool) {
-        if cx.now >= self.adjust_at {
-            let rate = match cx.outlook {
-                Outlook { is_swamped, is_behind, .. } if is_stuck || is_swamped || is_behind => {
-                    LEAST_REMAKING_RATE
-                }
-                Outlook { has_queues: true, .. } => self.rate / 2,
-                _ => self.rate + cx.terms.chain.scaled(REMAKING_STEP),
-            };
-            self.rate = rate.clamp(LEAST_REMAKING_RATE, cx.terms.chain.scaled(MOST_REMAKING_RATE));
-            self.adjust_at = cx.now + cx.terms.chain.slot_time();
-        }
+        Self { began_at: now, throttle: Throttle::new(now), shares: 0, bytes: 0 }
     }
 
     /// How much must be on its way to keep up the rate, though a peer fails to answer now and then. At the least rate, only
     /// the stripe in hand is.
     fn bytes_ahead(&self) -> usize {
-        ((self.rate - LEAST_REMAKING_RATE) as f64 * (2 * TIMEOUT).as_secs_f64()) as usize
+        ((self.throttle.rate - LEAST_REMAKING_RATE) as f64 * (2 * TIMEOUT).as_secs_f64()) as usize
     }
 }
 
@@ -78,7 +60,7 @@ impl Backoff {
     /// A try that the wait itself has cut short does not count.
     fn on_failure(&mut self, cx: &mut Context) {
         if self.until.is_none_or(|until| cx.now >= until + PATIENCE) {
-            self.failures = cx.terms.committee().size().ilog2().min(self.failures + 1);
+            self.failures = cx.terms.roster().count().ilog2().min(self.failures + 1);
             self.until = Some(cx.now + (PATIENCE * (1 << self.failures)).mul_f64(cx.rng.random()));
         }
     }
@@ -132,14 +114,14 @@ impl Mender {
             self.appeal = has_work.then(|| Appeal::new(cx)).flatten();
         }
         let Some(spell) = &mut self.spell else { return Ok(()) };
-        spell.adjust_rate(cx, cx.now >= self.maker.next_at().max(spell.began_at) + PATIENCE);
+        spell.throttle.adjust(cx, cx.now >= self.maker.next_at().max(spell.began_at) + PATIENCE);
         if cx.outlook.is_behind {
             return Ok(());
         }
         if self.backoff.is_waiting(cx.now) && self.maker.volume().is_some_and(|it| library.is_scarce(cx, it))
         {
             self.maker.give_up_at(cx.now + REST);
-        } else if let Some(bytes) = self.maker.step(cx, library, spell.rate)? {
+        } else if let Some(bytes) = self.maker.step(cx, library, spell.throttle.rate)? {
             self.backoff.failures = self.backoff.failures.saturating_sub(1);
             (spell.shares, spell.bytes) = (spell.shares + 1, spell.bytes + bytes as u64);
         }
@@ -150,10 +132,10 @@ impl Mender {
         // Our own round pays only for the gifts that were true, so no donor can hold it up with false or slow ones.
         if let Some(appeal) = &mut self.appeal
             && let Some((volume, cost)) =
-                appeal.step(cx, library, [taken, self.maker.volume()], spell.rate / 2)?
+                appeal.step(cx, library, [taken, self.maker.volume()], spell.throttle.rate / 2)?
         {
             self.route.pass_over(volume);
-            self.maker.rest(cx, time_for(cost, spell.rate));
+            self.maker.rest(cx, time_for(cost, spell.throttle.rate));
         }
         let bytes = spell.bytes_ahead();
         self.send_ahead(cx, library, end, bytes);

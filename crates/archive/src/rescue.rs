@@ -42,8 +42,9 @@ impl Trials {
         let coded = volumes(cx).take_while(|&it| it < surveyed).filter(|it| !lacking.contains(it));
         let mut is_free = true;
         for volume in Vec::from_iter(coded.take(cx.terms.volumes_ahead().max(1))) {
-            if let Some(ours) = library.shelf.word(cx, volume).share
-                && library.roll(cx, volume).is_safe(cx.terms, ours)
+            let (word, covers) = library.shelf.word(cx, volume);
+            if let Some(ours) = word.share
+                && library.roll(cx, volume).is_safe(cx.terms, ours, covers)
                 && let Some(catalogue) = library.catalogue(cx, volume)
             {
                 let (gathered, stripes) =

@@ -21,6 +21,8 @@ pub struct Stock {
     pub(crate) unchecked: u64,
     /// The bytes of history and the time that remaking a share has taken on average.
     pub(crate) cost: Option<(u64, Duration)>,
+    pub(crate) handed_on: Option<u8>,
+    pub(crate) is_released: bool,
 }
 
 /// What a validator lacks to be whole.
@@ -35,6 +37,16 @@ pub struct Shortfall {
 }
 
 impl Stock {
+    /// While the latest committee is not known to have taken the archive over, the percentage of its stake that has. That ends at 80.
+    pub fn handed_on(&self) -> Option<u8> {
+        self.handed_on
+    }
+
+    /// Whether a committee without this validator has taken the archive over, so that it may be switched off for good.
+    pub fn is_released(&self) -> bool {
+        self.is_released
+    }
+
     /// What is lacking, if the log now holds the blocks at these heights `whole`. They are given afresh, so that a leap, or
     /// an archivist that is stuck, shows at once.
     pub fn shortfall(&self, chain: &Chain, whole: RangeInclusive<Height>) -> Option<Shortfall> {

@@ -4,7 +4,7 @@
 use rand::seq::IndexedRandom;
 use rand::{Rng, SeedableRng};
 use rand_chacha::ChaCha8Rng;
-use tidewater_archive::{Custody, Message, OFFERED_VOLUMES, Parcel, Volume, Word};
+use tidewater_archive::{Custody, Message, OFFERED_VOLUMES, Parcel, Standing, Volume, Word};
 use tidewater_chain::{Hash, MAX_MESSAGE_BYTES, ValidatorId};
 use tidewater_scenario::seed;
 
@@ -76,13 +76,20 @@ impl LyingArchivist {
                 forged[self.rng.random_range(0..bytes.len())] ^= 1;
                 *bytes = forged.into();
             }
-            (Way::Misleading, Some(&mut Message::Word(volume, ref mut word))) => {
+            (
+                Way::Misleading,
+                Some(&mut (Message::Word(volume, ref mut word) | Message::WordIn(volume, ref mut word, _))),
+            ) => {
                 *word = Word { share: Some(Hash::ZERO), custody: Custody::Dropped, ..*word };
                 // It does not hear the offer, so it accepts a volume of each that there could be.
                 let volumes = (0..=volume).rev().step_by(OFFERED_VOLUMES as usize).take(8);
                 messages.extend([Message::Appeal].into_iter().chain(volumes.map(Message::Accept)));
             }
             (Way::Misleading, Some(&mut Message::Offer(volume))) => messages.push(Message::Ready(volume)),
+            // It costs nothing, so each says that leavers may go.
+            (_, Some(Message::Standing(it))) => {
+                *it = Standing { whole: it.whole.or(Some(it.settled + 1)), settled: u32::MAX }
+            }
             _ => {}
         }
     }

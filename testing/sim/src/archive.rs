@@ -141,9 +141,24 @@ impl World<'_> {
             }
             Errand::Mend(block) => archivist.mend(now, block),
         }
-        disk.published.into_iter().for_each(|volume| self.oracle.archives.on_published(host.id, volume));
+        let is_released = host.honest && archivist.stock(now).is_released();
+        for volume in std::mem::take(&mut disk.published) {
+            let shares = archivist.shares(&disk, volume);
+            self.oracle.archives.on_published(host.id, volume, shares, &mut self.oracle.paths)?;
+        }
         self.plan_turn(index);
-        out.into_iter().try_for_each(|output| self.obey_archivist(index, output))
+        out.into_iter().try_for_each(|output| self.obey_archivist(index, output))?;
+        if is_released { self.release(index) } else { Ok(()) }
+    }
+
+    fn release(&mut self, index: HostId) -> Verdict {
+        self.oracle.archives.on_released(self.hosts[index].id, &mut self.oracle.paths)?;
+        if self.plan.succession.as_ref().is_some_and(|it| it.released_stop)
+            && self.operators.stopped.insert(index)
+        {
+            self.crash(index)?;
+        }
+        Ok(())
     }
 
     pub(super) fn plan_turn(&mut self, index: HostId) {
@@ -195,7 +210,10 @@ impl World<'_> {
         let rng = &mut seed::rng(self.plan.seed, "question", self.now);
         let has_dropped = |&index: &HostId| {
             let host = &self.hosts[index];
-            host.honest && host.process.is_some() && host.disk.first() > 1
+            host.honest
+                && host.process.is_some()
+                && host.disk.first() > 1
+                && self.cluster.chain.latest_epoch().committee.contains(host.id)
         };
         let hosts = (0..self.hosts.len()).filter(has_dropped);
         let untried = hosts.clone().filter(|&index| !self.oracle.archives.has_answered(self.hosts[index].id));

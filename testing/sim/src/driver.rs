@@ -37,7 +37,6 @@ impl World<'_> {
                 self.handle(index, Event::Synced(sync))
             }
             Input::Event(event) => self.handle(index, *event),
-            Input::Archive(_) if self.plan.succession.is_some() => Ok(()),
             Input::Archive(errand) => self.archive(index, *errand),
         }
     }

@@ -120,8 +120,7 @@ impl Host {
         self.process = Some(Process {
             machine,
             verifier: verifier.clone(),
-            // The archive knows only the genesis committee, so it does not run where that changes.
-            archiver: Archiver::new(plan, cluster, if own.is_some() { 0 } else { self.id }, self.life),
+            archiver: Archiver::new(plan, cluster, self.id, self.life),
             started_at: now,
             backlog: Vec::new(),
             crash_after_commands: None,

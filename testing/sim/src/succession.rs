@@ -44,11 +44,21 @@ pub(super) struct Succession {
     pub(super) lateness: Micros,
     /// Whether those who have left are switched off at the next epoch's first final block. Sleepers then need their sources.
     pub(super) leavers_stop: bool,
+    /// Whether they are switched off when their archivists say that they may be.
+    pub(super) released_stop: bool,
 }
 
 impl Succession {
     pub(super) fn calm(founders: Vec<Stake>, changes: Vec<Vec<Step>>) -> Self {
-        Self { founders, changes, ambushes: Vec::new(), stifled: 0, lateness: 0, leavers_stop: false }
+        Self {
+            founders,
+            changes,
+            ambushes: Vec::new(),
+            stifled: 0,
+            lateness: 0,
+            leavers_stop: false,
+            released_stop: false,
+        }
     }
 
     /// Each epoch's stakes, by validator.

@@ -192,7 +192,8 @@ impl<'a> World<'a> {
             }
         }
         self.confirm_disks()?;
-        if self.plan.succession.is_some() { self.operate() } else { self.ask_archive() }?;
+        self.operate()?;
+        self.ask_archive()?;
         let honest = self.hosts.iter().filter(|host| host.honest);
         let running: Vec<_> = honest.filter_map(|host| Some((host.validator()?, &host.disk))).collect();
         let mut idle_liars = 0;
@@ -344,9 +345,7 @@ impl<'a> World<'a> {
         });
         let recovered = host.start(self.now, self.plan, self.cluster, &mut self.rng);
         self.ticks[index] = host.next_tick();
-        if self.plan.succession.is_none() {
-            self.plan_turn(index);
-        }
+        self.plan_turn(index);
         let host = &self.hosts[index];
         if let Some(validator) = host.validator().filter(|_| host.honest) {
             let others = self.hosts.iter().filter(|other| other.honest && other.id != host.id);

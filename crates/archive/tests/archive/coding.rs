@@ -1,10 +1,12 @@
 //! The code alone.
 
+use std::collections::BTreeSet;
+
 use proptest::prelude::*;
 use rand::seq::SliceRandom;
 use rand::{RngCore, SeedableRng};
 use rand_chacha::ChaCha8Rng;
-use tidewater_archive::Code;
+use tidewater_archive::{Code, overlaps};
 use tidewater_chain::testing::TestChain;
 use tidewater_chain::{Hash, Stake, ValidatorId, merkle};
 
@@ -42,6 +44,21 @@ proptest! {
         }
         let cells: Vec<_> = cells.iter().map(|(id, (cell, _))| (*id, &cell[..])).collect();
         prop_assert!(code.decode(length, &cells) == stripe);
+    }
+
+    #[test]
+    fn any_two_fifths_of_a_later_committee_keep_enough_pieces(
+        founders in prop::collection::vec(prop_oneof![Just(1_u64), 1..20_u64, 1..1_000_000_u64], 1..12),
+        heirs in prop::collection::vec(prop_oneof![Just(1_u64), 1..20_u64, 1..1_000_000_u64], 1..10),
+    ) {
+        let [coded, keepers] = [&founders, &heirs].map(|it| TestChain::new(it).chain.genesis_committee().clone());
+        let (code, kept) = (Code::new(&coded), overlaps(&coded, &keepers));
+        for set in 0..1_u32 << heirs.len() {
+            let stake = keepers.ids().filter(|id| set >> id & 1 == 1).map(|id| keepers.stake(id)).sum();
+            let shares = BTreeSet::from_iter(kept.iter().filter(|it| set >> it.0 & 1 == 1).map(|it| it.1));
+            let pieces: usize = shares.into_iter().map(|share| code.pieces(share).len()).sum();
+            prop_assert!(pieces >= code.needed() || !keepers.reaches(stake, 40));
+        }
     }
 }
 

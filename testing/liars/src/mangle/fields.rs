@@ -129,6 +129,7 @@ structs! {
     snapshot::Request: height tier group places;
     snapshot::Fragment: height tier index bytes;
     archive::Word: share custody;
+    archive::Standing: whole settled;
 }
 
 /// Writes a number over some of the `bytes`.
@@ -318,14 +319,23 @@ impl Mangle for snapshot::Message {
 
 impl Mangle for archive::Parcel {
     fn mangle(&mut self, dice: &mut Dice) {
-        let (mut volume, mut stripe) = match *self {
-            Self::Catalogue(volume) | Self::Gift(volume) => (volume, 0),
+        let (mut volume, mut stripe, mut share) = match *self {
+            Self::Catalogue(volume) | Self::Gift(volume) => (volume, 0, None),
             Self::Cell(volume, stripe) | Self::Stripe(volume, stripe) | Self::SpareCell(volume, stripe) => {
-                (volume, stripe)
+                (volume, stripe, None)
+            }
+            Self::CellOf(volume, stripe, share) | Self::SpareCellOf(volume, stripe, share) => {
+                (volume, stripe, Some(share))
             }
         };
         if dice.one_in(2) {
             one_of!(dice; &mut volume, &mut stripe);
+        }
+        if let Some(share) = &mut share {
+            share.mangle(dice);
+            *self =
+                dice.pick(&[Self::CellOf(volume, stripe, *share), Self::SpareCellOf(volume, stripe, *share)]);
+            return;
         }
         *self = dice.pick(&[
             Self::Catalogue(volume),
@@ -353,6 +363,9 @@ impl Mangle for archive::Message {
                 volume.mangle(dice)
             }
             Self::Word(volume, word) => one_of!(dice; volume, word),
+            Self::WordIn(volume, word, covers) => one_of!(dice; volume, word, covers),
+            Self::HowFar => *self = Self::Standing(archive::Standing { whole: Some(1), settled: u32::MAX }),
+            Self::Standing(standing) => standing.mangle(dice),
             Self::Want { parcel, from, words } => one_of!(dice; parcel, from, words),
             Self::Chunk { parcel, .. } if dice.one_in(8) => *self = Self::Refused(*parcel),
             Self::Chunk { parcel, total, index, bytes } => {

@@ -4,6 +4,7 @@ use rand::Rng;
 use rand::seq::{IteratorRandom, SliceRandom};
 use tidewater_chain::{Stake, ValidatorId};
 use tidewater_scenario::lie::Lie;
+use tidewater_scenario::seed;
 
 use crate::faults::Fault;
 use crate::network::Weather;
@@ -61,6 +62,10 @@ pub(super) fn draw(seed: u64, rng: &mut impl Rng) -> Plan {
         plan.faults.push((at, Fault::Crash { host, after_commands: 0 }));
         plan.faults.push((rng.random_range(at..plan.heal_at) + 1, Fault::Restart(host, None)));
     }
+    let rng = &mut seed::rng(seed, "archive", 0);
+    succession.released_stop = rng.random_ratio(3, 4);
+    // Blocks that are dropped may be lost with leavers who do not wait.
+    plan.most_spare_blocks = Some(pick(rng, &[0, 0, 3, 8])).filter(|_| !succession.leavers_stop);
     Plan { succession: Some(succession), ..plan }
 }
 

@@ -1,12 +1,12 @@
 //! Promise 3 once blocks are dropped: none goes before enough shares are durable, every answer about one is right, and in
-//! the end every validator has its shares and can answer.
+//! the end every validator has its shares and can answer. No share is deleted, and no leaver released, before a later committee has enough.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
 use std::sync::Arc;
 
-use tidewater_archive::{Answer, Counter, Question, Volume, volume_blocks};
-use tidewater_chain::{Block, Height, ValidatorId};
+use tidewater_archive::{Answer, Counter, Question, ShareId, Volume, volume_blocks};
+use tidewater_chain::{Block, Epoch, Height, ValidatorId};
 
 use super::{Verdict, require};
 use crate::cluster::Cluster;
@@ -24,8 +24,9 @@ const RECOVERY: Micros = 10 * SECOND;
 pub(crate) struct Archives<'a> {
     plan: &'a Plan,
     cluster: &'a Cluster,
-    /// Who has ever had a durable share of each volume.
-    holders: BTreeMap<Volume, BTreeSet<ValidatorId>>,
+    /// The shares of each volume that each validator has ever had durably, and those in its last file.
+    held: BTreeMap<(Volume, ValidatorId), [BTreeSet<ShareId>; 2]>,
+    released: BTreeSet<ValidatorId>,
     /// Who has rebuilt something for a client since the healing.
     answered: BTreeSet<ValidatorId>,
     /// Since when each has had no other answer than that.
@@ -36,12 +37,78 @@ pub(crate) struct Archives<'a> {
 
 impl<'a> Archives<'a> {
     pub(super) fn new(plan: &'a Plan, cluster: &'a Cluster) -> Self {
-        let (holders, answered, busy_since) = Default::default();
-        Self { plan, cluster, holders, answered, busy_since, dropped: 0 }
+        let (held, released, answered, busy_since) = Default::default();
+        Self { plan, cluster, held, released, answered, busy_since, dropped: 0 }
     }
 
-    pub(crate) fn on_published(&mut self, id: ValidatorId, volume: Volume) {
-        self.holders.entry(volume).or_default().insert(id);
+    fn epoch_of(&self, volume: Volume) -> &'a Epoch {
+        self.cluster.chain.epoch_at_height(volume * volume_blocks(&self.cluster.chain) + 1)
+    }
+
+    /// The shares of `volume` that `id` is to keep in `epoch`.
+    fn due(&self, volume: Volume, epoch: &Epoch, id: ValidatorId) -> BTreeSet<ShareId> {
+        let stretch = |of: &Epoch, id, scale: &Epoch| {
+            let (of, scale) = (&of.committee, u128::from(scale.committee.total()));
+            let start: u64 =
+                of.ids().filter(|&it| of.member(it) < of.member(id)).map(|it| of.stake(it)).sum();
+            u128::from(start) * scale..u128::from(start + of.stake(id)) * scale
+        };
+        let (coded, ours) = (self.epoch_of(volume), stretch(epoch, id, self.epoch_of(volume)));
+        let overlaps = |theirs: Range<u128>| theirs.start.max(ours.start) < theirs.end.min(ours.end);
+        coded.committee.ids().filter(|&share| overlaps(stretch(coded, share, epoch))).collect()
+    }
+
+    /// Whether 80% of some committee that passes `test` can say that it has all its shares of `volume`.
+    fn is_kept(&self, volume: Volume, test: impl Fn(&Epoch) -> bool) -> bool {
+        let mut epochs = self.cluster.chain.epochs().skip(self.epoch_of(volume).number as usize);
+        epochs.any(|epoch| {
+            let has_all = |id| {
+                self.held
+                    .get(&(volume, id))
+                    .is_some_and(|[ever, _]| self.due(volume, epoch, id).is_subset(ever))
+            };
+            let holders =
+                epoch.committee.ids().filter(|&id| self.plan.byzantine.contains(&id) || has_all(id));
+            test(epoch) && epoch.committee.reaches(holders.map(|id| epoch.committee.stake(id)).sum(), 80)
+        })
+    }
+
+    pub(crate) fn on_published(
+        &mut self,
+        id: ValidatorId,
+        volume: Volume,
+        shares: BTreeSet<ShareId>,
+        paths: &mut Paths,
+    ) -> Verdict {
+        let [ever, last] = self.held.entry((volume, id)).or_default();
+        ever.extend(&shares);
+        if !std::mem::replace(last, shares.clone()).is_subset(&shares) && !self.plan.forgetful.contains(&id) {
+            paths.reach("archive: a surplus share deleted");
+            let is_spare = self.is_kept(volume, |epoch| self.due(volume, epoch, id).is_subset(&shares));
+            require!(is_spare, "shares first", "{id} keeps only {shares:?} of volume {volume}, too early");
+        }
+        Ok(())
+    }
+
+    pub(crate) fn on_released(&mut self, id: ValidatorId, paths: &mut Paths) -> Verdict {
+        if !self.released.insert(id) {
+            return Ok(());
+        }
+        paths.reach("archive: a leaver released");
+        let chain = &self.cluster.chain;
+        let without =
+            chain.epochs().skip_while(|it| !it.committee.contains(id)).find(|it| !it.committee.contains(id));
+        let is_free = without.is_some_and(|without| {
+            let mut volumes = 0..(without.first_height - 1) / volume_blocks(chain);
+            volumes.all(|volume| self.is_kept(volume, |epoch| epoch.number >= without.number))
+        });
+        require!(is_free, "shares first", "{id} is released before its shares are handed on");
+        Ok(())
+    }
+
+    /// Leavers who do not wait for their release take their shares with them.
+    fn may_have_lost_blocks(&self) -> bool {
+        self.plan.succession.as_ref().is_some_and(|it| it.leavers_stop) && self.plan.stakes.contains(&0)
     }
 
     pub(crate) fn has_answered(&self, id: ValidatorId) -> bool {
@@ -57,7 +124,8 @@ impl<'a> Archives<'a> {
             Counter::SharesDamaged => paths.reach("archive: a damaged share found"),
             Counter::StripesRebuilt => paths.reach("archive: a stripe rebuilt"),
             Counter::Forgeries => paths.reach("archive: a forgery caught"),
-            Counter::BlocksFed | Counter::BytesServed | Counter::Refusals => {}
+            Counter::SharesInherited => paths.reach("archive: a share copied from its former holder"),
+            Counter::BytesInherited | Counter::BlocksFed | Counter::BytesServed | Counter::Refusals => {}
         }
     }
 
@@ -65,12 +133,10 @@ impl<'a> Archives<'a> {
         let retained = self.plan.retained(id);
         require!(heights.end + retained <= tip + 1, "retained", "{id} drops {heights:?} at height {tip}");
         for volume in heights.map(|height| (height - 1) / volume_blocks(&self.cluster.chain)) {
-            let holders = self.holders.get(&volume).into_iter().flatten();
-            let stake = self.plan.stake_of(BTreeSet::from_iter(holders.chain(&self.plan.byzantine)));
             require!(
-                stake > self.plan.under(80),
+                self.is_kept(volume, |_| true),
                 "shares first",
-                "{id} drops volume {volume}, of which only stake {stake} can say that it holds a share"
+                "{id} drops volume {volume}, of which too few hold a share"
             );
         }
         Ok(())
@@ -104,7 +170,7 @@ impl<'a> Archives<'a> {
                 );
                 return Ok(());
             }
-            Answer::Unavailable => now < self.plan.heal_at + RECOVERY,
+            Answer::Unavailable => now < self.plan.heal_at + RECOVERY || self.may_have_lost_blocks(),
             Answer::Absent => found.is_none(),
             Answer::Proof(proof) => !wants_block && proves(proof),
             Answer::Block(block, proof) => wants_block && Some(block) == found && proves(proof),
@@ -115,17 +181,33 @@ impl<'a> Archives<'a> {
         Ok(())
     }
 
-    /// What the `running` honest validators have yet to show before the run may end.
-    pub(super) fn owed(&mut self, now: Micros, running: &[(ValidatorId, &Disk)]) -> Option<String> {
+    /// What the `running` honest members and `leavers` have yet to show before the run may end.
+    pub(super) fn owed(
+        &mut self,
+        now: Micros,
+        running: &[(ValidatorId, &Disk)],
+        mut leavers: impl Iterator<Item = ValidatorId>,
+    ) -> Option<String> {
+        (!self.may_have_lost_blocks()).then_some(())?;
         let blocks = volume_blocks(&self.cluster.chain);
         if now <= self.plan.heal_at {
             let dropped = running.iter().map(|(_, disk)| (disk.first() - 1) / blocks);
             self.dropped = dropped.fold(self.dropped, Volume::max);
         }
         let can_drop = self.plan.stake_of(running.iter().map(|(id, _)| id)) > self.plan.under(80);
+        if let Some(id) = leavers.find(|id| can_drop && !self.released.contains(id)) {
+            return Some(format!("{id} has not been released"));
+        }
+        let last = self.cluster.chain.latest_epoch();
+        let owed = self.dropped.max(last.first_height.saturating_sub(1) / blocks);
         running.iter().find_map(|&(id, disk)| {
             let is_awaited = self.plan.retained(id) <= LONGEST_AWAITED_RETENTION;
-            let missing = (0..self.dropped).find(|volume| !disk.shelf.files.contains_key(volume));
+            let is_right = |volume| {
+                let (due, held) = (self.due(volume, last, id), self.held.get(&(volume, id)));
+                held.is_some_and(|[_, held]| if can_drop { due == *held } else { due.is_subset(held) })
+            };
+            let missing =
+                (0..owed).find(|&volume| !disk.shelf.files.contains_key(&volume) || !is_right(volume));
             if let Some(volume) = missing.or(disk.shelf.spoiled.first().copied()) {
                 Some(format!("{id} has not made its share of volume {volume}"))
             } else if can_drop && is_awaited && disk.first() == 1 {

@@ -1,0 +1,207 @@
+//! Shares pass from one committee to the next.
+
+use std::ops::Range;
+
+use tidewater_archive::{Answer, Custody, Grade, Message, Question, Standing, Word};
+use tidewater_chain::testing::entry;
+use tidewater_chain::{Change, Hash, Member};
+
+use crate::world::World;
+
+const BLOCKS: [u64; 8] = [700, 0, 9_000, 3, 1, 0, 0, 40];
+
+fn admit(ids: Range<u16>) -> Vec<Change> {
+    ids.map(|id| Change::Admit(Member { stake: 1, entry: entry(id) })).collect()
+}
+
+fn remove(members: Range<u32>) -> Vec<Change> {
+    members.map(|member| Change::SetStake { member, stake: 0 }).collect()
+}
+
+/// Four founders have dropped their blocks, and give way to five newcomers, who are yet to start.
+fn turnover() -> World {
+    let mut world = World::archived(&[3, 1, 4, 2], &BLOCKS);
+    world.change([remove(0..4), admit(4..9)].concat());
+    world
+}
+
+fn run_until_released(world: &mut World, leavers: Range<usize>) {
+    world.run_until(|world| leavers.clone().all(|id| world.stock(id).is_released()));
+    leavers.for_each(|id| world.stop(id));
+}
+
+#[track_caller]
+fn check_all_blocks(world: &mut World, id: usize) {
+    (1..=8).for_each(|height| world.check(id, Question::Block(height), height));
+    let (id_of_transfer, expires) = (world.block(3).body().ids()[0], 3);
+    world.check(id, Question::Transfer { id: id_of_transfer, expires, before: 9 }, 3);
+}
+
+fn shares(world: &World, id: usize) -> Vec<u16> {
+    let member = &world.members[id];
+    member.archivist.as_ref().unwrap().shares(&member.disk, 0).into_iter().collect()
+}
+
+#[test]
+fn two_fifths_of_the_third_committee_rebuild_the_founders_blocks() {
+    let mut world = turnover();
+    (4..9).for_each(|id| world.start(id));
+    run_until_released(&mut world, 0..4);
+    world.change([remove(4..9), admit(9..19)].concat());
+    (9..19).for_each(|id| world.start(id));
+    run_until_released(&mut world, 4..9);
+    (9..15).for_each(|id| world.stop(id));
+    (15..19).for_each(|id| world.start(id));
+    check_all_blocks(&mut world, 18);
+}
+
+#[test]
+fn founders_are_held_through_a_committee_that_never_took_over() {
+    let mut world = turnover();
+    world.change([remove(4..9), admit(9..12)].concat());
+    (4..12).for_each(|id| world.start(id));
+    run_until_released(&mut world, 0..9);
+    check_all_blocks(&mut world, 9);
+}
+
+#[test]
+fn nobody_is_released_until_four_fifths_are_whole_whatever_under_a_fifth_says() {
+    let mut world = World::archived(&[1; 4], &BLOCKS);
+    world.change([remove(0..4), admit(4..10)].concat());
+    world.members[4].lie = |all| all.push(Message::Standing(Standing { whole: Some(1), settled: 1 }));
+    (4..8).for_each(|id| world.start(id));
+    world.run_for(30.0);
+    assert_eq!((world.stock(0).is_released(), world.stock(0).handed_on()), (false, Some(66)));
+    check_all_blocks(&mut world, 5);
+    world.start(8);
+    run_until_released(&mut world, 0..4);
+}
+
+#[test]
+fn a_leaver_that_slept_through_its_release_learns_of_it_though_fewer_are_whole_by_now() {
+    let mut world = turnover();
+    world.stop(1);
+    (4..9).for_each(|id| world.start(id));
+    world.run_until(|world| (4..9).all(|id| world.stock(id).handed_on().is_none()));
+    (4..6).for_each(|id| world.stop(id));
+    world.start(1);
+    run_until_released(&mut world, 1..2);
+}
+
+#[test]
+fn a_newcomer_fetches_its_shares_and_not_the_history() {
+    let mut world = World::archived(&[1; 20], &[24_000; 4]);
+    world.change(admit(20..21));
+    world.start(20);
+    world.run_until(|world| world.shortfall(20).is_none());
+    let (fetched, kept) = (world.members[20].received_bytes, world.members[20].disk.files[&0].len());
+    assert!(kept < 4 * 24_000 * 160 / 7 && fetched < kept * 11 / 10, "{fetched} bytes for {kept}");
+}
+
+#[test]
+fn forged_and_withheld_shares_are_remade_from_the_others() {
+    let mut world = World::archived(&[1; 6], &BLOCKS);
+    world.change([remove(0..6), admit(6..11)].concat());
+    world.stop(0);
+    world.members[3].lie = |all| {
+        if let Some(Message::Chunk { bytes, .. }) = all.first_mut() {
+            *bytes = vec![9; bytes.len()].into();
+        }
+    };
+    (6..11).for_each(|id| world.start(id));
+    run_until_released(&mut world, 1..6);
+    [7, 9, 10].into_iter().for_each(|id| world.stop(id));
+    check_all_blocks(&mut world, 6);
+}
+
+/// Liars with 19% say nothing, and 2% is down.
+#[test]
+fn blocks_are_dropped_again_once_a_silent_fifth_is_removed() {
+    let mut world = World::new(&[19, 2, 20, 20, 20, 19], &BLOCKS);
+    (0..2).for_each(|id| world.stop(id));
+    world.run_for(10.0);
+    assert_eq!(world.members[2].disk.first, 1);
+    world.change(remove(0..2));
+    world.run_until(|world| world.members[2..].iter().all(|it| it.disk.first + 20 > it.disk.tip));
+    world.stop(3);
+    check_all_blocks(&mut world, 2);
+}
+
+#[test]
+fn no_block_is_dropped_on_shares_that_were_enough_only_for_the_committee_before() {
+    let mut world = World::new(&[1; 5], &BLOCKS);
+    world.members.iter_mut().for_each(|it| it.disk.room = 1_000);
+    world.run_for(5.0);
+    world.change(remove(0..1));
+    world.members[1].disk.room = 0;
+    for member in &mut world.members {
+        member.lie = |all| all.retain(|it| !matches!(it, Message::Chunk { .. }));
+    }
+    world.run_for(5.0);
+    assert_eq!((world.members[1].disk.first, shares(&world, 2)), (1, vec![2]));
+    world.run_until(|world| world.members[1].disk.first > 8);
+}
+
+#[test]
+fn shares_that_are_no_longer_due_are_deleted_only_after_the_hand_over() {
+    let mut world = World::archived(&[1; 4], &BLOCKS);
+    world.change(admit(4..8));
+    world.run_for(20.0);
+    assert_eq!(shares(&world, 3), [1, 3]);
+    (4..8).for_each(|id| world.start(id));
+    world.run_until(|world| shares(world, 3) == [1]);
+    [0, 1, 4, 5].into_iter().for_each(|id| world.stop(id));
+    check_all_blocks(&mut world, 3);
+}
+
+#[test]
+fn new_keys_take_over_their_members_files_as_they_are() {
+    let mut world = World::archived(&[1; 5], &BLOCKS);
+    world.change(vec![Change::ReplaceKeys { member: 2, entry: entry(5) }]);
+    world.stop(2);
+    let files = world.members[2].disk.files.clone();
+    world.members[5].disk.files = files.clone();
+    world.start(5);
+    world.run_until(|world| world.shortfall(5).is_none());
+    assert!(world.members[5].disk.files[&0] == files[&0]);
+    [0, 1, 3].into_iter().for_each(|id| world.stop(id));
+    check_all_blocks(&mut world, 4);
+}
+
+#[test]
+fn a_lost_disk_of_inherited_shares_is_remade_with_gifts() {
+    let mut world = World::archived(&[1; 20], &[6_000; 64]);
+    world.change(remove(0..1));
+    run_until_released(&mut world, 0..1);
+    let before = shares(&world, 9);
+    [8, 10].into_iter().for_each(|id| world.stop(id));
+    world.replace_disk(9);
+    world.members[9].lie = |all| {
+        use tidewater_archive::Parcel::{Cell, CellOf};
+        all.retain(|it| !matches!(it, Message::Want { parcel: Cell(..) | CellOf(..), .. }))
+    };
+    world.run_until(|world| world.members[9].disk.files.range(..16).count() >= 4);
+    let member = &world.members[9];
+    let volume = *member.disk.files.keys().next().unwrap();
+    assert!(member.archivist.as_ref().unwrap().shares(&member.disk, volume).into_iter().eq(before));
+    world.members[9].lie = |_| {};
+    (1..8).chain(18..20).for_each(|id| world.stop(id));
+    world.check(9, Question::Block(4 * volume + 1), 4 * volume + 1);
+}
+
+/// The founders' keys have leaked. One member has lost its disk, and hears only them at first.
+#[test]
+fn retired_keys_cannot_vouch_for_a_catalogue_before_the_members_have_answered() {
+    let mut world = turnover();
+    (4..9).for_each(|id| world.start(id));
+    run_until_released(&mut world, 0..4);
+    (5..9).for_each(|id| world.stop(id));
+    world.replace_disk(4);
+    world.members[4].lie = |all| assert!(!matches!(all[..], [Message::Want { .. }]), "it believes them");
+    let word = Word { share: Some(Hash::ZERO), grade: Grade::default(), custody: Custody::Dropped };
+    world.nagging.extend((0..4).map(|id| (id, Message::WordIn(0, word, Some(1)))));
+    assert_eq!(world.ask(4, Question::Block(1)), Answer::Unavailable);
+    world.members[4].lie = |_| {};
+    (5..9).for_each(|id| world.start(id));
+    check_all_blocks(&mut world, 4);
+}
