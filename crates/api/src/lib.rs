@@ -5,6 +5,7 @@
 mod barrier;
 mod block;
 mod epochs;
+mod members;
 mod problem;
 mod query;
 mod statement;
@@ -16,14 +17,15 @@ mod watch;
 pub use barrier::{Barrier, BarrierQuery, MAX_BARRIER_HOPS, MAX_BARRIER_WAIT, MinHeightQuery};
 pub use block::{BlockQuery, BlocksQuery, FinalBlock, FrameError, MAX_FRAME_BYTES, ProofQuery, abridge};
 pub use epochs::{EpochsPage, EpochsQuery};
+pub use members::{MemberStatus, Members, ProposalTaken, Seen};
 pub use problem::{Code, Problem};
 pub use query::{Account, Event, EvidenceList, SlotStatus, ValidatorInfo, Validators};
 pub use statement::{
     DEFAULT_PAGE_TRANSFERS, Leaps, LeapsQuery, MAX_PAGE_TRANSFERS, Position, Statement, StatementQuery,
 };
 pub use status::{
-    Cause, Health, Lacking, LinkVersion, Links, Phase, SourceStatus, Stall, Status, Tally, Unanswered,
-    Unreachable,
+    Cause, Health, Lacking, LinkVersion, Links, Membership, Phase, SourceStatus, Stall, Status, Tally,
+    Unanswered, Unreachable,
 };
 pub use stream::{HEARTBEAT_INTERVAL, Inclusion, Rejection, StreamEvent};
 pub use transfer::{

@@ -40,6 +40,8 @@ pub enum Code {
     Unavailable,
     /// The transfer is in no block that is held whole. To look among older ones takes its `expires`.
     ExpiryNeeded,
+    /// The proposal is not valid, or lacks approvals.
+    BadProposal,
     /// A code from a later version.
     #[serde(other)]
     Other,
@@ -81,6 +83,7 @@ impl Code {
             Self::MethodNotAllowed => (405, "method_not_allowed", "The route does not take this method"),
             Self::Unavailable => (503, "unavailable", "The validator cannot answer this now"),
             Self::ExpiryNeeded => (422, "expiry_needed", "An old transfer can be found only with its expiry"),
+            Self::BadProposal => (422, "bad_proposal", "The proposal cannot take effect"),
             Self::Other => (500, "other", "Something went wrong"),
         }
     }
@@ -109,6 +112,7 @@ impl Code {
             Self::ExpiryNeeded => {
                 "ask again with the transfer's last height as `?expires=`, or submit the transfer itself"
             }
+            Self::BadProposal => "write a new one with `tidewater propose`, and have it approved",
             Self::Banned => "send transfers to another validator",
             Self::Busy | Self::CatchingUp | Self::Unavailable | Self::Other => {
                 "send the same request again in a moment, or to another validator"

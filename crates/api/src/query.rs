@@ -1,7 +1,7 @@
 //! Answers about accounts, slots, validators and their conduct.
 
 use serde::{Deserialize, Serialize};
-use tidewater_chain::{Address, Certificate, Chain, Entry, Evidence, FinalityProof, Hash, Header};
+use tidewater_chain::{Address, Certificate, Entry, Epoch, Evidence, FinalityProof, Hash, Header};
 use utoipa::ToSchema;
 
 /// The answer of `GET /v1/accounts/{address}`. It carries no proof.
@@ -45,6 +45,9 @@ pub enum SlotStatus {
 /// The answer of `GET /v1/validators`.
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
 pub struct Validators {
+    /// The epoch of the next block, whose committee this is.
+    #[serde(default)]
+    pub epoch: u32,
     /// All the stake.
     pub total_stake: u64,
     /// The validators, by id.
@@ -54,7 +57,7 @@ pub struct Validators {
 /// A member of the committee.
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
 pub struct ValidatorInfo {
-    /// Its place in the genesis.
+    /// Its validator index. That is its place in the genesis, if it has one.
     pub id: u16,
     /// Its voting weight.
     pub stake: u64,
@@ -62,15 +65,15 @@ pub struct ValidatorInfo {
     pub entry: Entry,
 }
 
-impl From<&Chain> for Validators {
-    fn from(chain: &Chain) -> Self {
-        let members = (0..).zip(&chain.genesis().validators);
-        let validators = members.map(|(id, member)| ValidatorInfo {
-            id,
-            stake: member.stake,
-            entry: member.entry.clone(),
-        });
-        Self { total_stake: chain.genesis_committee().total(), validators: validators.collect() }
+impl From<&Epoch> for Validators {
+    fn from(Epoch { number, committee, .. }: &Epoch) -> Self {
+        let info =
+            |id| Some(ValidatorInfo { id, stake: committee.stake(id), entry: committee.entry(id)?.clone() });
+        Self {
+            epoch: *number,
+            total_stake: committee.total(),
+            validators: committee.ids().filter_map(info).collect(),
+        }
     }
 }
 

@@ -18,6 +18,29 @@ pub enum Phase {
     Following,
 }
 
+/// Where a validator's key stands with the committee.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+#[serde(rename_all = "snake_case")]
+pub enum Membership {
+    /// It is admitted, and has not reached its first epoch yet.
+    Joining,
+    /// It is in the committee.
+    Member,
+    /// It is in the committee until a boundary that is fixed.
+    Leaving,
+    /// It has left, but must run on, for the committee has yet to take over its shares of old blocks.
+    Retired,
+    /// It has left, and may be switched off.
+    Released,
+}
+
+impl Membership {
+    /// Whether it has a vote now.
+    pub fn is_in_committee(self) -> bool {
+        matches!(self, Self::Member | Self::Leaving)
+    }
+}
+
 /// The answer of `GET /health` when all is well.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
 pub struct Health {
@@ -34,10 +57,13 @@ pub struct Status {
     pub version: String,
     /// The chain's id.
     pub chain_id: Hash,
-    /// The validator's place in the genesis. A follower has none.
+    /// The validator's index. A follower has none.
     pub validator: Option<u16>,
-    /// Its name there.
+    /// The name in its entry.
     pub name: String,
+    /// Where its key stands. A follower has none.
+    #[serde(default)]
+    pub membership: Option<Membership>,
     /// Its part in the voting.
     pub phase: Phase,
     /// Whether it gives answers that can be out of date, such as balances, and takes transfers. After a start it may vote before it does.
@@ -97,6 +123,9 @@ pub struct Status {
     /// What it lacks of its shares of the archive. Until this is absent it is not whole, however healthy it is.
     #[serde(default)]
     pub lacking: Option<Lacking>,
+    /// After a change of committee, how much of the new stake has taken over the shares of old blocks. Absent once that is 80%.
+    #[serde(default)]
+    pub handed_over_percent: Option<u8>,
     /// Whom a follower follows. A validator has none.
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     pub sources: Vec<SourceStatus>,

@@ -3,7 +3,7 @@
 use borsh::{BorshDeserialize, BorshSerialize};
 use serde::{Deserialize, Serialize};
 
-use crate::{Chain, ProofError, Seal, SignedSlice, SignedVote, Slot, ValidatorId, Verifier};
+use crate::{Chain, Entry, ProofError, Seal, SignedSlice, SignedVote, Slot, ValidatorId, Verifier};
 
 /// Two conflicting signed messages.
 #[derive(Debug, Clone, PartialEq, Eq, BorshSerialize, BorshDeserialize, Serialize, Deserialize)]
@@ -39,6 +39,11 @@ impl Evidence {
             Self::Votes { voter, .. } => *voter,
             Self::Slices(_) | Self::Seals(_) => chain.leader(self.slot()),
         }
+    }
+
+    /// The keys that are accused. In another epoch their index may be another's.
+    pub fn accused<'a>(&self, chain: &'a Chain) -> Option<&'a Entry> {
+        chain.committee(self.slot()).entry(self.culprit(chain))
     }
 
     /// Whether the two messages conflict, whoever signed them.

@@ -9,8 +9,8 @@ use serde::{Deserialize, Serialize};
 use crate::committee::{Holder, Place};
 use crate::{
     Aggregate, Chain, Committee, Domain, Entry, Epoch, EpochParameters, Hash, Height, MAX_BLOCK_LIMIT,
-    MAX_VALIDATORS, MIN_BLOCK_LIMIT, Member, MemberNumber, PROTOCOL, Stake, ValidatorKeys, Verifier, VoteKey,
-    VoteSignature, quorum,
+    MAX_VALIDATORS, MIN_BLOCK_LIMIT, Member, MemberNumber, PROTOCOL, Signers, ValidatorKeys, Verifier,
+    VoteKey, VoteSignature, quorum,
 };
 
 /// The most bytes of a [`Proposal`]: about 400 new sets of keys.
@@ -23,7 +23,7 @@ pub const MAX_PROPOSAL_BYTES: usize = 128 << 10;
 pub struct Proposal {
     /// The [`Epoch::hash`] of the epoch that it ends. So it takes effect once at most, and only on the committee that it was written for.
     pub previous: Hash,
-    /// The last height at which a reconfiguration block may announce it.
+    /// The last height at which a reconfiguration block may announce it. It is below 2^53.
     #[cfg_attr(feature = "openapi", schema(value_type = u64))]
     pub expires: Height,
     /// The changes, which all take effect together.
@@ -78,6 +78,9 @@ pub enum ProposalError {
     /// Its last height has passed.
     #[error("the proposal expired at height {0}; write a new one")]
     Expired(Height),
+    /// Its last height is one that JSON cannot carry exactly.
+    #[error("a proposal must expire at a height below 2^53")]
+    FarExpiry,
     /// It has no changes, or too many.
     #[error("a proposal must hold at least one change, and at most {MAX_PROPOSAL_BYTES} bytes")]
     Size,
@@ -179,6 +182,9 @@ impl Proposal {
         }
         if self.changes.is_empty() || !borsh::object_length(self).is_ok_and(|it| it <= MAX_PROPOSAL_BYTES) {
             return Err(ProposalError::Size);
+        }
+        if self.expires >= 1 << 53 {
+            return Err(ProposalError::FarExpiry);
         }
         self.check_conflicts(&epoch.committee)?;
         self.check_keys(chain, epoch)?;
@@ -334,10 +340,10 @@ impl ApprovedProposal {
 pub struct ApprovalTally {
     /// What the proposal would lead to.
     pub preview: Preview,
-    /// The stake of the present committee that has approved it.
-    pub present_stake: Stake,
-    /// That of the coming one.
-    pub coming_stake: Stake,
+    /// Those of the present committee who have approved it.
+    pub present: Signers,
+    /// Those of the coming one.
+    pub coming: Signers,
     /// The places of the approvals that count for nothing: of another proposal, by a stranger, or badly signed.
     pub refused: Vec<usize>,
     /// The result, if there are enough.
@@ -357,13 +363,12 @@ impl ApprovalTally {
                 chain.sum(&Vec::from_iter(good.values().copied())).unwrap_or(VoteSignature([0; 96]));
             Aggregate { signers: committee.signers(good.into_keys()), signature }
         });
-        let (present_stake, coming_stake) =
-            (preview.present.stake_of(&present.signers), preview.coming.stake_of(&coming.signers));
         let is_refused = |&place: &usize| !counted.contains(&approvals[place].signature);
         let refused = (0..approvals.len()).filter(is_refused).collect();
         let approved = ApprovedProposal { proposal: proposal.clone(), present, coming };
+        let (present, coming) = (approved.present.signers.clone(), approved.coming.signers.clone());
         let approved = approved.verify(chain).map(|_| approved);
-        Ok(Self { preview, present_stake, coming_stake, refused, approved })
+        Ok(Self { preview, present, coming, refused, approved })
     }
 }
 

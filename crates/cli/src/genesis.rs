@@ -6,7 +6,7 @@ use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result, bail, ensure};
 use serde_json::json;
-use tidewater_chain::{Accounts, Allocation, Chain, Genesis, Member, Parameters, Stake, UnixMs};
+use tidewater_chain::{Accounts, Allocation, Chain, Committee, Genesis, Member, Parameters, Stake, UnixMs};
 
 use crate::dates::Start;
 use crate::output::{Output, spinner};
@@ -89,7 +89,7 @@ impl Assemble {
             counted(accounts.count, "account"),
             accounts.supply,
             counted(chain.genesis().most_accounts().unwrap_or_default(), "account"),
-            warn_of_large_stake(validators).unwrap_or_default()
+            warn_of_large_stake(chain.genesis_committee()).map(|line| line + "\n").unwrap_or_default()
         );
         out.show(&words, &json!({ "chain_id": id, "validators": validators.len(), "accounts": accounts, "parameters": parameters }))
     }
@@ -106,17 +106,16 @@ fn choose_least_balance(given: Option<u64>, allocations: &[Allocation]) -> Resul
     Ok(least)
 }
 
-fn counted(count: u64, noun: &str) -> String {
+pub(crate) fn counted(count: u64, noun: &str) -> String {
     format!("{count} {noun}{}", if count == 1 { "" } else { "s" })
 }
 
-/// A line about the largest validator, if the promises would not survive its lying. Stakes cannot change later.
-fn warn_of_large_stake(validators: &[Member]) -> Option<String> {
-    let total: u128 = validators.iter().map(|member| u128::from(member.stake)).sum();
-    let largest = validators.iter().max_by_key(|member| member.stake)?;
-    let (name, percent) = (&largest.entry.name, u128::from(largest.stake) * 100 / total.max(1));
+/// A line about the largest validator, if the promises would not survive its lying.
+pub(crate) fn warn_of_large_stake(committee: &Committee) -> Option<String> {
+    let (id, entry) = committee.entries().max_by_key(|&(id, _)| committee.stake(id))?;
+    let (name, percent) = (&entry.name, committee.stake(id) * 100 / committee.total());
     (percent >= 20).then(|| {
-        format!("Note: {name:?} has {percent}% of the stake. Receipts are safe only while under 20% lies.\n")
+        format!("Note: {name:?} has {percent}% of the stake. Receipts are safe only while under 20% lies.")
     })
 }
 
@@ -140,7 +139,7 @@ pub(crate) fn write(
     Ok(chain)
 }
 
-fn parse_member(text: &str) -> Result<(PathBuf, Stake)> {
+pub(crate) fn parse_member(text: &str) -> Result<(PathBuf, Stake)> {
     let (path, stake) = text.rsplit_once('=').context("write the entry's file, `=` and its stake")?;
     Ok((path.into(), stake.parse().context("the stake must be a whole number")?))
 }

@@ -13,8 +13,10 @@ mod files;
 mod follow;
 mod genesis;
 mod keys;
+mod members;
 mod output;
 mod payout;
+mod proposal;
 mod query;
 mod restore;
 mod sign;
@@ -50,6 +52,11 @@ Launch a chain among strangers:
   tidewater entry --name ana --address ana.example:8600 > ana.json      # each; publish it
   tidewater genesis --name harbour --balances balances.csv ana.json=60 bo.json=40    # anyone
   tidewater config > validator.toml && tidewater init && tidewater run  # each
+
+Change its committee:
+  tidewater propose --admit di.json=25 --remove bo > proposal.json      # anyone
+  tidewater approve proposal.json --out approvals/ana.json              # each
+  tidewater enact proposal.json approvals                               # anyone
 
 Exit status: 0 done; 1 failed, invalid or unhealthy; 2 bad arguments; 3 a transfer may have taken effect, or may
 yet, so do not pay again. Once a transfer has left, 1 means only that it is proven to have expired.
@@ -96,6 +103,10 @@ enum Command {
     Run(validator::Run),
     Follow(follow::Follow),
     Status(status::ShowStatus),
+    Validators(members::ListMembers),
+    Propose(proposal::Propose),
+    Approve(proposal::Approve),
+    Enact(proposal::Enact),
     Confirm(validator::Confirm),
     Restore(restore::Restore),
     /// Print completions for a shell
@@ -144,6 +155,10 @@ impl Command {
             Self::Run(command) => command.run(out),
             Self::Follow(command) => command.run(out),
             Self::Status(command) => return block_on(command.run(out)),
+            Self::Validators(command) => block_on(command.run(out)),
+            Self::Propose(command) => block_on(command.run(out)),
+            Self::Approve(command) => block_on(command.run(out)),
+            Self::Enact(command) => block_on(command.run(out)),
             Self::Confirm(command) => command.run(out),
             Self::Restore(command) => block_on(command.run(out)),
             Self::Completions { shell } => {

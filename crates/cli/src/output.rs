@@ -11,6 +11,8 @@ use serde_json::{Value, json};
 use crate::console::{STDERR, STDOUT};
 use crate::failure;
 
+const ITEMS_SHOWN: usize = 8;
+
 /// How results are printed.
 #[derive(Debug, Clone, Copy)]
 pub(crate) struct Output {
@@ -99,6 +101,33 @@ fn styled(bar: ProgressBar, template: &str, message: &'static str) -> ProgressBa
     let bar = bar.with_style(style).with_message(message).with_finish(ProgressFinish::AndClear);
     bar.enable_steady_tick(Duration::from_millis(100));
     bar
+}
+
+/// The first few `items`, or `none`.
+pub(crate) fn list(items: impl ExactSizeIterator<Item = String>, none: &str) -> String {
+    let count = items.len();
+    let shown = items.take(ITEMS_SHOWN).collect::<Vec<_>>().join(", ");
+    match count {
+        0 => none.to_owned(),
+        1..=ITEMS_SHOWN => shown,
+        _ => format!("{shown} and {} more", count - ITEMS_SHOWN),
+    }
+}
+
+/// A share, rounded down so that it never seems to reach a threshold that it misses.
+pub(crate) fn percent(part: u64, whole: u64) -> String {
+    let hundredths = u128::from(part) * 10_000 / u128::from(whole.max(1));
+    format!("{}.{:02}%", hundredths / 100, hundredths % 100)
+}
+
+/// A rough length of time.
+pub(crate) fn time(length: Duration) -> String {
+    match length.as_secs() {
+        seconds @ ..120 => format!("{seconds} s"),
+        seconds @ 120..7200 => format!("{} minutes", seconds / 60),
+        seconds @ 7200..172_800 => format!("{} hours", seconds / 3600),
+        seconds => format!("{} days", seconds / 86_400),
+    }
 }
 
 /// `path` as a word that can be pasted into a shell.

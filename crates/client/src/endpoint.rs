@@ -235,6 +235,17 @@ impl Endpoint {
         parse(self.send(request.header(CONTENT_TYPE, JSON), Full::from(json).boxed()).await?).await
     }
 
+    /// Hands the validator an approved proposal.
+    pub async fn propose(
+        &self,
+        approved: &tidewater_chain::ApprovedProposal,
+    ) -> Result<tidewater_api::ProposalTaken, Fault> {
+        let mut json = Vec::new();
+        tidewater_api::write_line(approved, &mut json);
+        let request = self.location.request(Method::POST, "/v1/proposals");
+        parse(self.send(request.header(CONTENT_TYPE, JSON), Full::from(json).boxed()).await?).await
+    }
+
     /// Opens a full-duplex stream: transfers go in, and their outcomes come out as they happen.
     pub async fn submit_stream(&self) -> Result<(Submitter, Lines<StreamEvent>), Fault> {
         let (submitter, body) = Submitter::new();

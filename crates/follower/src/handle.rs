@@ -92,6 +92,8 @@ impl Handle {
             pending: pending as u64,
             stall: None,
             lacks_log: false,
+            membership: None,
+            handed_over_percent: None,
             unanswered: None,
             links: None,
             lacking: None,

@@ -1,6 +1,6 @@
 //! Who we are, and who everyone else is.
 
-use std::{io, net::SocketAddr};
+use std::{io, net::SocketAddr, sync::Arc};
 
 use curve25519_dalek::MontgomeryPoint;
 use tidewater_chain::{MAX_VALIDATORS, Stake};
@@ -12,17 +12,22 @@ pub fn link_public_key(secret: &[u8; 32]) -> [u8; 32] {
     MontgomeryPoint::mul_base_clamped(*secret).to_bytes()
 }
 
-/// A validator, as genesis describes it.
+/// The validator that holds an index, or held it last.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct Peer {
     /// Its X25519 link key.
     pub key: [u8; 32],
-    /// What its word on our own address weighs.
+    /// What its word on our own address weighs. One that has left the committee has none, and is called only when there is a
+    /// message for it.
     pub stake: Stake,
     /// Where to look for it, best first. A name may resolve to several addresses, or to none.
     pub addresses: Vec<SocketAddr>,
     /// Whether our operator gave those. A peer's are then left only if they do not answer, and our own is what we tell peers.
     pub is_pinned: bool,
+}
+
+pub(crate) fn stakes(peers: &[Peer]) -> Arc<[Stake]> {
+    peers.iter().map(|peer| peer.stake).collect()
 }
 
 /// What one validator needs to reach the others. Not `Debug`, so that the secret stays out of logs.
@@ -36,7 +41,7 @@ pub struct Config {
     pub prologue: [u8; 32],
     /// The protocol versions to speak.
     pub versions: Versions,
-    /// Every validator, ourselves included.
+    /// Every validator at the start, by index, ourselves included.
     pub peers: Vec<Peer>,
 }
 

@@ -1,16 +1,17 @@
 //! All of one validator's links, free of sockets and clocks: datagrams and the time go in, datagrams
 //! come out. Tests and fuzzers drive this directly.
 
-use std::sync::atomic::{AtomicU16, Ordering::Relaxed};
+use std::sync::atomic::{AtomicU16, AtomicUsize, Ordering::Relaxed};
 use std::{collections::BTreeMap, io, net::SocketAddr, time::Duration};
 
 use bytes::Bytes;
-use parking_lot::{Mutex, MutexGuard};
+use parking_lot::{Mutex, MutexGuard, RwLock};
 use rand::distr::{Distribution, weighted::WeightedIndex};
 use tidewater_chain::Stake;
 
 use crate::{
-    Cause, Config, DropReason, MAX_MESSAGE_BYTES, Trouble, Versions,
+    Cause, Config, DropReason, MAX_MESSAGE_BYTES, Peer, Trouble, Versions,
+    config::stakes,
     halves::MAX_HALF_BYTES,
     handshake::Hello,
     link::{Link, Received, Step},
@@ -71,8 +72,12 @@ pub struct Survey {
 pub struct Endpoint {
     config: Config,
     links: Vec<Mutex<Link>>,
+    /// Those of the indexes that have come into use since the start. To find one reads its memory, so it cannot be prefetched.
+    later_links: boxcar::Vec<Mutex<Link>>,
+    /// How many have stake.
+    validators: AtomicUsize,
     mirror: Mutex<Mirror>,
-    by_stake: WeightedIndex<Stake>,
+    by_stake: RwLock<WeightedIndex<Stake>>,
     refusals: Mutex<Budget>,
     searches: Mutex<Budget>,
     /// Links are polled from the one after this on, so that the lost take turns at the searches. It is at first our own index,
@@ -84,16 +89,39 @@ impl Endpoint {
     /// Fails if the configuration contradicts itself.
     pub fn new(config: Config) -> io::Result<Self> {
         config.check()?;
+        let validators = with_stake(&config.peers);
         Ok(Self {
-            links: (0..config.peers.len() as u16).map(|peer| Mutex::new(Link::new(&config, peer))).collect(),
+            links: (0..)
+                .zip(&config.peers)
+                .map(|it| Mutex::new(Link::new(config.me, it, validators)))
+                .collect(),
+            later_links: boxcar::Vec::new(),
+            validators: validators.into(),
             mirror: Mutex::new(Mirror::new(&config)),
-            by_stake: WeightedIndex::new(config.peers.iter().map(|peer| peer.stake))
-                .map_err(io::Error::other)?,
+            by_stake: RwLock::new(by_stake(&config.peers)?),
             refusals: Mutex::new(Budget::of_refusals()),
             searches: Mutex::new(Budget::of_searches()),
             last_sought: config.me.into(),
             config,
         })
+    }
+
+    /// Takes the validators as they are after a change of committee, from one thread at a time. The list never gets shorter.
+    /// A link whose key is the same keeps its sessions and addresses.
+    pub fn set_peers(&self, peers: &[Peer]) -> io::Result<()> {
+        *self.by_stake.write() = by_stake(peers)?;
+        let validators = with_stake(peers);
+        self.validators.store(validators, Relaxed);
+        self.mirror.lock().reweigh(stakes(peers));
+        for (index, peer) in (0..).zip(peers) {
+            let new = || Link::new(self.config.me, (index, peer), validators);
+            match self.place(index).map(Mutex::lock) {
+                Some(mut link) if link.has_key(&peer.key) => link.is_retired = peer.stake == 0,
+                Some(mut link) => *link = new(),
+                None => _ = self.later_links.push(Mutex::new(new())),
+            }
+        }
+        Ok(())
     }
 
     /// Takes any bytes at all. Returns the sender and the message, if the datagram carried one.
@@ -140,7 +168,7 @@ impl Endpoint {
     /// Prepares for the datagrams that follow the present one, whose peers are `upcoming`. Only its link says where a session
     /// is, so a link is fetched one datagram before its session.
     pub(crate) fn prefetch(&self, way: Way, upcoming: [Option<u16>; 2]) {
-        let [next, after_next] = upcoming.map(|peer| self.links.get(usize::from(peer?)));
+        let [next, after_next] = upcoming.map(|peer| self.place(peer?));
         next.and_then(Mutex::try_lock).inspect(|link| link.prefetch_session(way));
         after_next.into_iter().for_each(prefetch);
     }
@@ -149,6 +177,9 @@ impl Endpoint {
     pub fn poll(&self, now: Duration, outbox: &mut Outbox) -> Duration {
         let (mut hellos, mut settled, mut step) = (0, true, self.step(now, outbox));
         for (peer, mut link) in self.each_link_after(self.last_sought.load(Relaxed)) {
+            if link.is_dormant(now) {
+                continue;
+            }
             hellos += usize::from(link.poll(&mut step));
             settled &= link.is_settled();
             if link.is_search_due(now) && self.searches.lock().try_spend(now) {
@@ -232,7 +263,7 @@ impl Endpoint {
 
     /// How many handshakes have been completed, in either role.
     pub fn handshakes(&self) -> u64 {
-        self.each_link().map(|(_, link)| link.handshakes()).sum()
+        self.each_link_after(self.config.me).map(|(_, link)| link.handshakes()).sum()
     }
 
     pub(crate) fn config(&self) -> &Config {
@@ -266,28 +297,48 @@ impl Endpoint {
 
     /// The go-between is drawn by stake, so it is most likely honest. One that is not can only lose the introduction.
     fn introduce(&self, step: &mut Step, to: u16, introduction: &[u8]) {
-        let drawn = (0..GO_BETWEEN_DRAWS).map(|_| self.by_stake.sample(&mut rand::rng()) as u16);
+        let drawn = (0..GO_BETWEEN_DRAWS).map(|_| self.by_stake.read().sample(&mut rand::rng()) as u16);
         let mut links = drawn.filter(|&peer| peer != to).filter_map(|peer| self.link(peer).ok());
         links.any(|mut link| link.entrust(step, to, introduction));
     }
 
     fn step<'a>(&'a self, now: Duration, outbox: &'a mut Outbox) -> Step<'a> {
-        Step { config: &self.config, mirror: &self.mirror, now, outbox }
+        Step {
+            config: &self.config,
+            validators: self.validators.load(Relaxed),
+            mirror: &self.mirror,
+            now,
+            outbox,
+        }
     }
 
+    /// Those of retired peers are left out.
     fn each_link(&self) -> impl Iterator<Item = (u16, MutexGuard<'_, Link>)> {
-        self.each_link_after(self.config.me)
+        self.each_link_after(self.config.me).filter(|(_, link)| !link.is_retired)
     }
 
     fn each_link_after(&self, last: u16) -> impl Iterator<Item = (u16, MutexGuard<'_, Link>)> {
-        let peers = (last + 1..self.links.len() as u16).chain(0..=last);
+        let peers = (last + 1..(self.links.len() + self.later_links.count()) as u16).chain(0..=last);
         peers.filter_map(|peer| Some((peer, self.link(peer).ok()?)))
     }
 
     fn link(&self, peer: u16) -> Result<MutexGuard<'_, Link>, DropReason> {
-        let link = self.links.get(usize::from(peer)).filter(|_| peer != self.config.me);
+        let link = self.place(peer).filter(|_| peer != self.config.me);
         link.map(Mutex::lock).ok_or(DropReason::UnknownPeer)
     }
+
+    fn place(&self, peer: u16) -> Option<&Mutex<Link>> {
+        let index = usize::from(peer);
+        self.links.get(index).or_else(|| self.later_links.get(index - self.links.len()))
+    }
+}
+
+fn with_stake(peers: &[Peer]) -> usize {
+    peers.iter().filter(|peer| peer.stake > 0).count()
+}
+
+fn by_stake(peers: &[Peer]) -> io::Result<WeightedIndex<Stake>> {
+    WeightedIndex::new(peers.iter().map(|peer| peer.stake)).map_err(io::Error::other)
 }
 
 fn within_limit(message: &[u8]) -> Result<&[u8], DropReason> {

@@ -49,6 +49,8 @@ pub(crate) struct Welcome {
 pub(crate) struct Pair {
     me: u16,
     pub(crate) peer: u16,
+    /// The peer's link key.
+    pub(crate) key: [u8; 32],
     /// Derived at first use, so that starting does not wait for a multiplication per peer.
     stamp_key: Option<[u8; 32]>,
 }
@@ -62,8 +64,8 @@ pub(crate) struct Initiation {
 }
 
 impl Pair {
-    pub(crate) fn new(me: u16, peer: u16) -> Self {
-        Self { me, peer, stamp_key: None }
+    pub(crate) fn new(me: u16, peer: u16, key: [u8; 32]) -> Self {
+        Self { me, peer, key, stamp_key: None }
     }
 
     /// Whether our choice stands when the two ends send on different sessions.
@@ -140,7 +142,7 @@ impl Pair {
 
     fn hash(&mut self, config: &Config, to: u16, stamped: &[u8], answers: &[u8]) -> [u8; STAMP_BYTES] {
         let key = self.stamp_key.get_or_insert_with(|| {
-            let shared = MontgomeryPoint(config.peers[usize::from(self.peer)].key).mul_clamped(config.secret);
+            let shared = MontgomeryPoint(self.key).mul_clamped(config.secret);
             blake3::derive_key(STAMP_CONTEXT, &[shared.to_bytes(), config.prologue].concat())
         });
         let mut stamp = [0; STAMP_BYTES];
@@ -149,10 +151,10 @@ impl Pair {
         stamp
     }
 
-    fn noise<'a>(&self, config: &'a Config) -> Result<Builder<'a>, snow::Error> {
+    fn noise<'a>(&'a self, config: &'a Config) -> Result<Builder<'a>, snow::Error> {
         Builder::new(PATTERN.parse()?)
             .local_private_key(&config.secret)?
-            .remote_public_key(&config.peers[usize::from(self.peer)].key)?
+            .remote_public_key(&self.key)?
             .prologue(&config.prologue)
     }
 }

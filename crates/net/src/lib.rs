@@ -1,6 +1,6 @@
 //! Authenticated, replay-refusing datagrams between validators.
 //!
-//! Every validator's link key and first address are known from genesis, and a validator is named by its index.
+//! Every validator's link key and first address are known from the chain, and a validator is named by its index.
 //! A message is delivered at most once, unchanged, with its true sender. It may be lost or reordered:
 //! the protocol above retries. `docs/design/links.md` has the byte format and the guarantees.
 //!

@@ -32,6 +32,11 @@ impl LossMeter {
         Self(vec![Link::default(); peers])
     }
 
+    /// Makes room for more indexes.
+    pub(crate) fn grow(&mut self, peers: usize) {
+        self.0.resize(peers, Link::default());
+    }
+
     /// Notes an authentic datagram that has not been seen before.
     pub fn record(&mut self, now: Duration, peer: u16, session: [u8; 4], counter: u64) {
         let Some(link) = self.0.get_mut(usize::from(peer)) else { return };

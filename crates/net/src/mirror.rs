@@ -1,10 +1,10 @@
 //! Our own address, which a validator behind NAT can learn only from its peers.
 
-use std::{collections::HashMap, net::SocketAddr};
+use std::{collections::HashMap, net::SocketAddr, sync::Arc};
 
 use tidewater_chain::Stake;
 
-use crate::Config;
+use crate::{Config, config::stakes};
 
 /// The addresses that a validator says are its own: at most one of IPv4, and one of IPv6.
 pub(crate) type Claims = [Option<SocketAddr>; 2];
@@ -15,6 +15,7 @@ const BELIEVED_ONE_IN: Stake = 5;
 pub(crate) struct Mirror {
     /// Where each peer says that it reaches us.
     reports: Vec<Option<SocketAddr>>,
+    stakes: Arc<[Stake]>,
     stake_by_address: HashMap<SocketAddr, Stake>,
     least_stake: Stake,
     /// The addresses with at least that much.
@@ -25,16 +26,29 @@ pub(crate) struct Mirror {
 impl Mirror {
     pub(crate) fn new(config: &Config) -> Self {
         let us = &config.peers[usize::from(config.me)];
+        let announced = us.is_pinned.then(|| [0, 1].map(|place| us.addresses.get(place).copied()));
+        Self::among(stakes(&config.peers), announced)
+    }
+
+    fn among(stakes: Arc<[Stake]>, announced: Option<Claims>) -> Self {
         Self {
-            reports: vec![None; config.peers.len()],
+            reports: vec![None; stakes.len()],
             stake_by_address: HashMap::new(),
-            least_stake: config.peers.iter().map(|peer| peer.stake).sum::<Stake>().div_ceil(BELIEVED_ONE_IN),
+            least_stake: stakes.iter().sum::<Stake>().div_ceil(BELIEVED_ONE_IN),
+            stakes,
             believed: Vec::new(),
-            announced: us.is_pinned.then(|| [0, 1].map(|place| us.addresses.get(place).copied())),
+            announced,
         }
     }
 
-    pub(crate) fn report(&mut self, peer: u16, stake: Stake, address: Option<SocketAddr>) {
+    /// Counts the same reports by other `stakes`.
+    pub(crate) fn reweigh(&mut self, stakes: Arc<[Stake]>) {
+        let before = std::mem::replace(self, Self::among(stakes, self.announced));
+        (0..).zip(before.reports).for_each(|(peer, address)| self.report(peer, address));
+    }
+
+    pub(crate) fn report(&mut self, peer: u16, address: Option<SocketAddr>) {
+        let stake = self.stakes[usize::from(peer)];
         let before = std::mem::replace(&mut self.reports[usize::from(peer)], address);
         if let Some(before) = before {
             self.set_stake(before, self.stake(before) - stake);

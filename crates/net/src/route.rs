@@ -123,6 +123,10 @@ impl Route {
         self.heard = Some((source.ip(), now));
     }
 
+    pub(crate) fn has_just_spoken(&self, now: Duration) -> bool {
+        self.heard.is_some_and(|(_, at)| now < at + self.patience)
+    }
+
     /// Whether there is known to be a machine at `address`: it answers, or the peer has just spoken from there.
     pub(crate) fn is_alive(&self, now: Duration, address: SocketAddr) -> bool {
         (self.is_at(address) && self.standing == Standing::Proven && !self.is_lost(now))

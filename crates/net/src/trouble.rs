@@ -82,11 +82,11 @@ impl Refusal {
         [&Kind::Refusal.prefix(taken_for)[..], &encode(&refusal)].concat()
     }
 
-    /// How its sender differs from the `peer` that we meant to reach.
-    pub(crate) fn cause(&self, config: &Config, peer: u16) -> Option<Cause> {
+    /// How its sender differs from the peer that we meant to reach, who has `key`.
+    pub(crate) fn cause(&self, config: &Config, key: &[u8; 32]) -> Option<Cause> {
         if !config.prologue.starts_with(&self.chain) {
             Some(Cause::WrongGenesis(self.chain))
-        } else if !config.peers[usize::from(peer)].key.starts_with(&self.key) {
+        } else if !key.starts_with(&self.key) {
             Some(Cause::WrongKey)
         } else {
             config.versions.agree(self.versions).is_none().then_some(Cause::WrongVersion(self.versions))

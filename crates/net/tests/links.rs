@@ -419,3 +419,46 @@ proptest! {
         prop_assert!(world.works());
     }
 }
+
+#[test]
+fn a_peer_links_once_it_is_added_and_no_longer_once_its_index_has_other_keys() {
+    let (mut world, mut peers) = (World::new(), config(A).peers);
+    world.endpoints[0] = Endpoint::new(Config { peers: peers[..1].to_vec(), ..config(A) }).unwrap();
+    let mut works_after = |peers: &[_]| {
+        world.endpoints[0].set_peers(peers).unwrap();
+        world.wait_ms(5_000);
+        world.settle();
+        (world.reaches(B), world.endpoints[0].handshakes())
+    };
+    assert_eq!(works_after(&peers[..1]), (false, 0));
+    let linked = works_after(&peers[..2]);
+    assert!(linked.0);
+    peers[1].stake = 7;
+    assert_eq!(works_after(&peers), linked, "a change of stake costs no session");
+    peers[1].key = tidewater_net::link_public_key(&common::secret(9));
+    assert_eq!(works_after(&peers), (false, 0));
+}
+
+#[test]
+fn a_retired_peer_is_left_alone_until_either_end_has_something_to_say() {
+    let mut peers = config(A).peers;
+    peers[1].stake = 0;
+    for caller in [A, B] {
+        let mut world = World::new();
+        world.endpoints[0].set_peers(&peers).unwrap();
+        let mut calls_within = |seconds| {
+            for _ in 0..seconds {
+                world.now += Duration::from_secs(1);
+                world.poll(A);
+            }
+            std::mem::take(&mut world.in_flight).len()
+        };
+        calls_within(3);
+        assert_eq!(calls_within(60), 0);
+        assert!(world.endpoints[0].survey(world.now).troubles.iter().all(|it| it.peer != B));
+        world.seal(caller, b"a share, please");
+        world.poll(caller);
+        world.settle();
+        assert!(world.works(), "called by {caller}");
+    }
+}

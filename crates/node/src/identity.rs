@@ -1,15 +1,12 @@
-//! Which chain this is, who we are on it, and where the others are.
+//! Which chain this is, and who we are on it.
 
-use std::collections::BTreeMap;
-use std::net::{IpAddr, Ipv4Addr, Ipv6Addr, SocketAddr, UdpSocket};
 use std::sync::Arc;
 
-use anyhow::{Context, Result, bail};
-use tidewater_chain::{Chain, Entry, Genesis, GenesisError, Hash, Member, ValidatorId, ValidatorKeys};
-use tidewater_net::{Peer, Versions};
+use anyhow::{Context, Result, bail, ensure};
+use tidewater_chain::{Chain, Genesis, GenesisError, Hash, ValidatorId, ValidatorKeys};
 use tidewater_store::Owner;
 
-use crate::names::Names;
+use crate::sources::Sources;
 use crate::{Config, ValidatorKey, files};
 
 pub(crate) struct Identity {
@@ -18,69 +15,56 @@ pub(crate) struct Identity {
     pub(crate) keys: ValidatorKeys,
     /// Whose the data folder is, and where its anchor is.
     pub(crate) owner: Owner,
-    moved: BTreeMap<String, String>,
 }
 
 impl Identity {
-    pub(crate) fn load(config: &Config) -> Result<Self> {
+    /// A key that no known epoch has waits for the sources to prove one. Meanwhile `report` is told why.
+    pub(crate) fn load(config: &Config, report: impl Fn(&str)) -> Result<Self> {
         let (genesis, key) = (config.genesis.display(), config.key.display());
         let ValidatorKey { seed, anchors } = ValidatorKey::read(&config.key)?;
         let keys = ValidatorKeys::from_seed(&seed);
         let json = files::read_genesis(&config.genesis, "check `genesis` in the config")?;
         let chain = open_chain(json.as_bytes(), config).with_context(|| format!("cannot use {genesis}"))?;
-        let me = chain.validator_with(&keys.vote_key()).with_context(|| {
-            format!(
-                "no validator in {genesis} has the key in {key}; use the key that your entry was made with"
-            )
-        })?;
-        let is_listed = |name: &String| chain.genesis().validators.iter().any(|it| it.entry.name == *name);
-        if let Some(name) = config.moved.keys().find(|name| !is_listed(name)) {
-            bail!("no validator in {genesis} is named {name:?}; correct `moved` in the config");
-        }
+        let (chain, vote_key) = (Arc::new(chain), keys.vote_key());
+        tidewater_store::read_epochs(&config.data_dir, &chain)?;
+        let me = match chain.validator_with(&vote_key) {
+            Some(me) => me,
+            None => {
+                ensure!(
+                    !config.sources.is_empty(),
+                    "no validator in {genesis} has the key in {key}; use the key that your entry was made with. If it \
+                     joins the chain by a proposal, name other nodes under `sources` in the config"
+                );
+                let is_known = |&id: &ValidatorId| chain.epochs().any(|epoch| epoch.committee.contains(id));
+                if let Some(other) = tidewater_store::validator_of(&config.data_dir).filter(is_known) {
+                    bail!(
+                        "the folder {} is that of validator {other}, which has another key than {key}; a new key needs a \
+                         new `data_dir`",
+                        config.data_dir.display()
+                    );
+                }
+                Sources::new(&chain, config)?.await_admission(&vote_key, report)?
+            }
+        };
+        check_moved(&chain, config)?;
         let (is_on_device, former_anchor) = (config.anchor_on_device, config.anchor.clone());
         let former_secret = Hash::of(&[b"tidewater turns", &keys.link_secret()]);
         let owner = Owner { validator: me, anchors, is_on_device, former_anchor, former_secret };
-        Ok(Self { chain: Arc::new(chain), me, keys, owner, moved: config.moved.clone() })
+        Ok(Self { chain, me, keys, owner })
     }
+}
 
-    fn address_of<'a>(&'a self, entry: &'a Entry) -> &'a str {
-        self.moved.get(&entry.name).unwrap_or(&entry.address)
+/// A disk that is old or empty does not know the latest members. With sources it soon will, so then this only warns.
+fn check_moved(chain: &Chain, config: &Config) -> Result<()> {
+    let entries = || chain.epochs().flat_map(|epoch| epoch.committee.entries());
+    for name in config.moved.keys().filter(|&name| entries().all(|(_, entry)| entry.name != *name)) {
+        ensure!(
+            !config.sources.is_empty(),
+            "no validator known here is named {name:?}; correct `moved` in the config, or if it has joined since, set `sources`"
+        );
+        tracing::warn!(name, "`moved` in the config names a validator that is not known here");
     }
-
-    /// Every interface of both families, or of IPv4 on a machine without IPv6, on the port of our own entry.
-    pub(crate) fn default_listen(&self) -> Result<SocketAddr> {
-        let address = self.address_of(&self.chain.genesis().validators[usize::from(self.me)].entry);
-        let port = address.rsplit_once(':').and_then(|(_, port)| port.parse().ok());
-        let port =
-            port.with_context(|| format!("our address {address:?} has no port; set `listen` in the config"))?;
-        let any: IpAddr = match UdpSocket::bind((Ipv6Addr::UNSPECIFIED, 0)) {
-            Ok(_) => Ipv6Addr::UNSPECIFIED.into(),
-            Err(_) => Ipv4Addr::UNSPECIFIED.into(),
-        };
-        Ok((any, port).into())
-    }
-
-    /// Where the validators are said to be. IPv4 is tried first, unless we listen or are listed at an address of IPv6.
-    pub(crate) fn names(&self, listen: SocketAddr) -> Names {
-        let members = self.chain.genesis().validators.iter();
-        let hosts: Vec<_> = members.map(|member| self.address_of(&member.entry).to_owned()).collect();
-        let prefers_ipv6 = listen.is_ipv6()
-            && (!listen.ip().is_unspecified() || hosts[usize::from(self.me)].starts_with('['));
-        Names::new(hosts, prefers_ipv6)
-    }
-
-    pub(crate) fn links(&self, names: &mut Names, versions: Versions) -> tidewater_net::Config {
-        let mut found = names.resolve_all();
-        let peers = (0..).zip(&self.chain.genesis().validators).map(|(id, Member { stake, entry })| {
-            let is_pinned = self.moved.contains_key(&entry.name);
-            // What we announce as our own address is fixed at the start, so that name is waited for.
-            let awaited = || (is_pinned && id == self.me).then(|| names.resolve(id));
-            let addresses = found.remove(&id).or_else(awaited).unwrap_or_default();
-            Peer { key: entry.link_key.0, stake: *stake, addresses, is_pinned }
-        });
-        let (secret, prologue) = (self.keys.link_secret(), self.chain.id().0);
-        tidewater_net::Config { me: self.me, secret, prologue, versions, peers: peers.collect() }
-    }
+    Ok(())
 }
 
 /// A data folder exists only for a genesis that has passed, so a restart skips a millisecond a validator.

@@ -19,8 +19,10 @@ mod key_file;
 mod names;
 mod node;
 mod operator;
+mod peers;
 mod runtime;
 mod sightings;
+mod sources;
 pub mod trace;
 mod validator_key;
 

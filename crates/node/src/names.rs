@@ -5,24 +5,16 @@
 
 use std::collections::BTreeMap;
 use std::net::{SocketAddr, ToSocketAddrs};
-use std::sync::mpsc::{Receiver, RecvTimeoutError};
 use std::thread::{self, JoinHandle};
 use std::time::{Duration, Instant};
 
 use tidewater_chain::ValidatorId;
-use tidewater_net::{Network, canonical};
+use tidewater_net::canonical;
 
-use crate::sightings::Sightings;
-
-const RESOLVE_INTERVAL: Duration = Duration::from_secs(15);
-/// How often a peer that keeps moving can have us write where it is.
-const NOTE_INTERVAL: Duration = Duration::from_secs(2);
 /// How long a start waits for its last lookup. A later answer is taken when it comes.
 const START_PATIENCE: Duration = Duration::from_secs(1);
 /// Between two lookups, so that a thousand do not overrun the name server.
 const LOOKUP_GAP: Duration = Duration::from_millis(1);
-/// How often answers are looked for.
-const TICK: Duration = Duration::from_millis(100);
 
 pub(crate) struct Names {
     /// Each validator's `host:port`.
@@ -56,20 +48,16 @@ impl Names {
         self.take_answers().into_iter().chain(numbered.into_iter().map(|id| (id, self.resolve(id)))).collect()
     }
 
-    /// Runs until the sender of `stop` is dropped.
-    pub(crate) fn serve(mut self, network: &Network, mut sightings: Sightings, stop: &Receiver<()>) {
-        let [mut surveyed_at, mut noted_at] = [Instant::now(); 2];
-        while stop.recv_timeout(TICK) == Err(RecvTimeoutError::Timeout) {
-            self.take_answers().into_iter().for_each(|(peer, addresses)| network.publish(peer, addresses));
-            if noted_at.elapsed() >= NOTE_INTERVAL {
-                noted_at = Instant::now();
-                sightings.note(network.survey().answering);
-            }
-            if surveyed_at.elapsed() >= RESOLVE_INTERVAL {
-                surveyed_at = Instant::now();
-                network.survey().troubles.into_iter().for_each(|trouble| self.look_up(trouble.peer));
-            }
+    /// Takes the `host` of an index that is known, or is the next. Gives its address if that takes no lookup.
+    pub(crate) fn set(&mut self, validator: ValidatorId, host: String) -> Vec<SocketAddr> {
+        let index = usize::from(validator);
+        self.hosts.resize(self.hosts.len().max(index + 1), String::new());
+        if self.hosts[index] != host {
+            self.hosts[index] = host;
+            self.lookups.remove(&validator);
+            self.look_up(validator);
         }
+        if self.is_named(validator) { Vec::new() } else { self.resolve(validator) }
     }
 
     fn is_named(&self, validator: ValidatorId) -> bool {
@@ -77,7 +65,7 @@ impl Names {
     }
 
     /// If there is no thread to be had, the peer stays unreachable, and is looked up again for that.
-    fn look_up(&mut self, validator: ValidatorId) {
+    pub(crate) fn look_up(&mut self, validator: ValidatorId) {
         if self.is_named(validator) && !self.lookups.contains_key(&validator) {
             let (host, resolver) = (self.hosts[usize::from(validator)].clone(), self.resolver);
             let lookup = thread::Builder::new().name("lookup".into()).spawn(move || resolver(&host));
@@ -87,7 +75,7 @@ impl Names {
     }
 
     /// A lookup that has failed gives none: while the name servers are down, what they last said is the best that we have.
-    fn take_answers(&mut self) -> Vec<(ValidatorId, Vec<SocketAddr>)> {
+    pub(crate) fn take_answers(&mut self) -> Vec<(ValidatorId, Vec<SocketAddr>)> {
         let finished = Vec::from_iter(self.lookups.extract_if(.., |_, lookup| lookup.is_finished()));
         let answers =
             finished.into_iter().map(|(id, lookup)| (id, self.choose(lookup.join().unwrap_or_default())));
@@ -130,7 +118,7 @@ mod tests {
         let mut await_answers = |count| {
             while found.len() < count {
                 found.extend(names.take_answers());
-                thread::sleep(TICK);
+                thread::sleep(LOOKUP_GAP);
             }
             Vec::from_iter(found.keys().copied())
         };

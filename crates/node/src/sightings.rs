@@ -1,4 +1,4 @@
-//! Where peers were last found, if not where the genesis says. Two validators that have both moved would otherwise meet after
+//! Where peers were last found, if not where their entries say. Two validators that have both moved would otherwise meet after
 //! a restart only through one that has not.
 //!
 //! These are only more places to look, and a peer must prove its key there. So the file is never synced, and may be lost.
@@ -35,7 +35,7 @@ impl Sightings {
     pub(crate) fn note(&mut self, answering: BTreeMap<ValidatorId, SocketAddr>) {
         let mut elsewhere = self.elsewhere.clone();
         for (id, address) in answering {
-            match self.published[usize::from(id)].contains(&address) {
+            match self.published.get(usize::from(id)).is_some_and(|it| it.contains(&address)) {
                 true => elsewhere.remove(&id),
                 false => elsewhere.insert(id, address),
             };

@@ -1,12 +1,15 @@
 //! What the API needs from whoever keeps the ledger. A validator and a follower differ only in their [`Backend`].
 
+use std::collections::BTreeMap;
 use std::ops::Range;
 use std::time::Duration;
 
 use futures_util::future::BoxFuture;
-use tidewater_api::{Account, Code, Health, Problem, Status};
+use tidewater_api::{Account, Code, Health, Problem, Seen, Status};
 use tidewater_archive::{Answer, Question};
-use tidewater_chain::{Address, BalanceProof, Batch, BlockId, Height, TransferId};
+use tidewater_chain::{
+    Address, ApprovedProposal, BalanceProof, Batch, BlockId, Height, TransferId, ValidatorId,
+};
 use tidewater_snapshot::Certified;
 use tidewater_store::Error;
 
@@ -24,6 +27,11 @@ pub type Asked<'a, T> = BoxFuture<'a, Result<T, Problem>>;
 pub trait Backend: Send + Sync {
     /// Takes transfers whose signatures are good. Unless this says no, a [`Notice::Admitted`](crate::Notice::Admitted) follows.
     fn submit(&self, ticket: u64, batch: Batch) -> bool;
+
+    /// Takes a proposal whose approvals are good, unless it is too busy. A follower is never asked.
+    fn propose(&self, _approved: ApprovedProposal) -> bool {
+        false
+    }
 
     /// A height that it has reached, and that covers every block that was final before the call. It may wait without end. A
     /// follower needs one of the `hops` to pass the question on.
@@ -56,6 +64,11 @@ pub trait Backend: Send + Sync {
     /// Whether it may spend its time on watching addresses, which a validator must not.
     fn is_follower(&self) -> bool {
         false
+    }
+
+    /// What it has seen of each validator.
+    fn seen(&self) -> BTreeMap<ValidatorId, Seen> {
+        BTreeMap::new()
     }
 
     /// How it is doing.

@@ -9,6 +9,7 @@ use tidewater_chain::{Chain, EpochRecord, Header};
 
 use crate::error::{Error, Result};
 use crate::files::{PacedFile, if_present};
+use crate::folder::Label;
 use crate::seal::{CHECKSUM_BYTES, encode, seal, unseal};
 use crate::task::Closing;
 
@@ -19,9 +20,10 @@ fn seed(chain: &Chain) -> u64 {
 }
 
 /// Reads the records of the folder `dir`, and gives them to `chain`. A chain that has had no proposal has no file.
-pub(crate) fn restore(dir: &Path, chain: &Chain) -> Result<Vec<EpochRecord>> {
+pub(crate) fn restore(dir: &Path, label: &Label, chain: &Chain) -> Result<Vec<EpochRecord>> {
     let copies = COPIES.map(|name| if_present(std::fs::read(dir.join(name))));
-    if copies.iter().all(|copy| matches!(copy, Ok(None))) {
+    // Without them, a validator would vote on past a boundary.
+    if !label.has_epochs() && copies.iter().all(|copy| matches!(copy, Ok(None))) {
         return Ok(Vec::new());
     }
     let mut sound =
@@ -30,6 +32,14 @@ pub(crate) fn restore(dir: &Path, chain: &Chain) -> Result<Vec<EpochRecord>> {
         .next()
         .filter(|records| chain.restore_epochs(records).is_ok())
         .ok_or_else(|| Error::Epochs(dir.to_owned()))
+}
+
+/// Gives `chain` the epochs that the folder `dir` has of it. Unlike opening the folder, this changes nothing there.
+pub fn read_epochs(dir: &Path, chain: &Chain) -> Result<()> {
+    match crate::folder::peek(dir).filter(|label| label.chain_id == chain.id()) {
+        Some(label) => restore(dir, &label, chain).map(drop),
+        None => Ok(()),
+    }
 }
 
 /// Adds `record` to those of `dir`, and drops those that are not needed beyond the final `tip`.
@@ -43,7 +53,11 @@ pub(crate) fn add(
         return Ok(());
     }
     crate::retention::add_epoch_record(chain, tip, records, record.clone());
-    let bytes = seal(seed(chain), records, encode(records).len() + CHECKSUM_BYTES);
+    write(dir, chain, records)
+}
+
+pub(crate) fn write(dir: &Path, chain: &Chain, records: &[EpochRecord]) -> Result<()> {
+    let bytes = seal(seed(chain), &records, encode(&records).len() + CHECKSUM_BYTES);
     for name in COPIES {
         let mut file = PacedFile::create(&dir.join(crate::folder::CHECKPOINTS), name, Closing::default())?;
         file.append(&bytes)?;

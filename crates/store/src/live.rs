@@ -95,10 +95,10 @@ impl Live {
     }
 
     pub(crate) fn has_room_for(&self, chain: &Chain, evidence: &Evidence) -> bool {
-        let culprit = evidence.culprit(chain);
+        let culprit = evidence.accused(chain);
         self.evidence.len() < MAX_EVIDENCE
             && !self.evidence.contains(evidence)
-            && self.evidence.iter().filter(|held| held.culprit(chain) == culprit).count()
+            && self.evidence.iter().filter(|held| held.accused(chain) == culprit).count()
                 < MAX_EVIDENCE_PER_CULPRIT
     }
 }

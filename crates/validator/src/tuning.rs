@@ -60,7 +60,7 @@ impl Tuning {
     /// to at full load, and a larger share or block limit gets more in proportion.
     pub fn pace(&self, chain: &Chain, committee: &Committee, me: ValidatorId) -> Option<NonZeroU32> {
         let cap = chain.genesis().parameters.relay_cap_percent;
-        let equal_shares = Relays::new(committee, cap).share(me) * committee.size() as f64;
+        let equal_shares = Relays::new(committee, cap).share(me) * committee.count() as f64;
         NonZeroU32::new(
             (chain.scaled(self.send_datagrams_per_s.into()) as f64 * equal_shares.max(1.0)) as u32,
         )

@@ -189,6 +189,9 @@ fn a_bad_proposal_is_refused_with_its_reason() {
     assert_eq!(refusal(changes), Some(ProposalError::Possession("v10!".into())));
     assert_eq!(refusal(vec![admit(10, 1)]), Some(ProposalError::OldProtocol));
     assert_eq!(refusal(vec![admit(10, 1); 600]), Some(ProposalError::Size));
+    let upgrade = TEST.propose(vec![Change::Set(Parameter::Protocol(2))]);
+    let expiring = |expires| Proposal { expires, ..upgrade.clone() }.preview(&TEST.chain).err();
+    assert_eq!([(1 << 53) - 1, 1 << 53].map(expiring), [None, Some(ProposalError::FarExpiry)]);
 }
 
 /// Each input is how many epochs the verifier knows, and a proof that is to add one.
@@ -363,7 +366,9 @@ fn bad_and_foreign_approvals_spoil_nothing() {
     let forged = |voter| Approval { vote_key: entry(voter).vote_key, ..good(12) };
     let approvals = [forged(0), good(0), good(1), other, forged(4), good(2), good(12), good(0), good(10)];
     let tally = ApprovalTally::new(&TEST.chain, &proposal, &approvals).unwrap();
-    assert_eq!((tally.present_stake, tally.coming_stake, tally.refused), (75, 70, vec![0, 3, 4, 6]));
+    let stakes =
+        [tally.preview.present.stake_of(&tally.present), tally.preview.coming.stake_of(&tally.coming)];
+    assert_eq!((stakes, tally.refused), ([75, 70], vec![0, 3, 4, 6]));
     assert_eq!(tally.approved.err(), Some(ProposalError::FewComing));
     assert!((tally.preview.voting_power_change() - 1.0 / 3.0).abs() < 1e-9);
     let enough = ApprovalTally::new(&TEST.chain, &proposal, &[&approvals[..], &[good(11)]].concat()).unwrap();

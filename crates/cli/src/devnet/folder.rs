@@ -139,10 +139,11 @@ impl Folder {
         let chain = genesis::write(&draft, PROTOCOL, "devnet".to_owned(), parameters, members, &allocations)?;
         self.make_keys_local(&chain)?;
         for validator in 0..count {
-            tidewater_node::init(&Config {
-                genesis: draft.clone(),
-                ..Config::load(self.config(validator))?
-            })?;
+            tidewater_node::init(
+                &Config { genesis: draft.clone(), ..Config::load(self.config(validator))? },
+                |_| {},
+            )
+            .map(drop)?;
         }
         fs::rename(draft, self.genesis())?;
         Ok(chain)

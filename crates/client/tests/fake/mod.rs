@@ -299,6 +299,8 @@ async fn status(State(conduct): State<Conduct>) -> Json<Status> {
         pending: 0,
         stall: None,
         lacks_log: false,
+        membership: None,
+        handed_over_percent: None,
         unanswered: None,
         links: None,
         lacking: None,

@@ -4,7 +4,7 @@ use std::collections::HashMap;
 use std::time::Duration;
 
 use tidewater_api::{Cause, LinkVersion, Links, Unreachable};
-use tidewater_chain::{Chain, Stake, ValidatorId};
+use tidewater_chain::{Committee, Stake, ValidatorId};
 use tidewater_net::{self as net, Survey};
 use tidewater_validator::Time;
 
@@ -12,8 +12,8 @@ const REPEAT_INTERVAL: Duration = Duration::from_secs(60);
 /// Liars can make up any number of chains and versions, so the rest of each cause go under the first.
 const DETAILS_PER_CAUSE: usize = 4;
 
-pub(super) fn describe(survey: Survey, chain: &Chain) -> Links {
-    let stake = |id: ValidatorId| chain.genesis().validators[usize::from(id)].stake;
+pub(super) fn describe(survey: Survey, committee: &Committee) -> Links {
+    let stake = |id: ValidatorId| committee.stake(id);
     let mut troubles = survey.troubles;
     troubles.sort_by_key(|trouble| std::cmp::Reverse(stake(trouble.peer)));
     let mut groups: Vec<(net::Cause, Unreachable)> = Vec::new();
@@ -65,7 +65,7 @@ pub(super) struct Complaints {
 }
 
 impl Complaints {
-    pub(super) fn check(&mut self, now: Time, links: Links, chain: &Chain) {
+    pub(super) fn check(&mut self, now: Time, links: Links, roster: &Committee) {
         if !links.too_small_mtu.is_empty() && now >= self.mtu_due {
             self.mtu_due = now + REPEAT_INTERVAL;
             let peers = links.too_small_mtu.len();
@@ -74,7 +74,7 @@ impl Complaints {
         for Unreachable { cause, detail, validators, address } in links.unreachable {
             if cause != Cause::NoAnswer && self.due.get(&cause).is_none_or(|due| now >= *due) {
                 self.due.insert(cause, now + REPEAT_INTERVAL);
-                let name = &chain.genesis().validators[usize::from(validators[0])].entry.name;
+                let name = roster.entry(validators[0]).map(|entry| &entry.name);
                 tracing::warn!(
                     name,
                     address,

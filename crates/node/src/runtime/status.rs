@@ -1,25 +1,34 @@
 //! The machine's status, as the API gives it.
 
-use tidewater_api::{Code, Health, Lacking, Links, Phase, Problem, Stall, Status, Tally, Unanswered};
+use tidewater_api::{
+    Code, Health, Lacking, Links, Membership, Phase, Problem, Stall, Status, Tally, Unanswered,
+};
 use tidewater_chain::{Chain, Stake, ValidatorId, quorum};
 use tidewater_server::{NEAR_TIP_SLOTS, explain};
 use tidewater_validator as validator;
 
 pub(super) fn describe(
     status: validator::Status,
-    (links, lacking): (Links, Option<Lacking>),
+    links: Links,
+    (lacking, handed_over_percent): (Option<Lacking>, Option<u8>),
     chain: &Chain,
-    me: ValidatorId,
+    (me, membership): (ValidatorId, Membership),
 ) -> Status {
     let tally = |(vote, stake)| Tally { vote, stake };
     Status {
         version: env!("CARGO_PKG_VERSION").to_owned(),
         chain_id: chain.id(),
         validator: Some(me),
-        name: chain.genesis().validators[usize::from(me)].entry.name.clone(),
+        name: chain
+            .epochs()
+            .filter_map(|it| it.committee.entry(me))
+            .last()
+            .map(|it| it.name.clone())
+            .unwrap_or_default(),
+        membership: Some(membership),
         phase: phase(status.phase),
         serving: status.serving,
-        healthy: check_health(&status, &links, chain).is_ok(),
+        healthy: check_health(&status, membership, &links, chain).is_ok(),
         height: status.tip.height,
         slot: status.tip.slot,
         unix_ms: status.tip.time.unix_ms,
@@ -48,6 +57,7 @@ pub(super) fn describe(
         }),
         links: Some(links),
         lacking,
+        handed_over_percent,
         sources: Vec::new(),
     }
 }
@@ -55,6 +65,7 @@ pub(super) fn describe(
 /// Healthy is a validator that serves, votes and is heard, whose disk answers, and whose chain moves. All that reports on it goes by this.
 pub(super) fn check_health(
     status: &validator::Status,
+    membership: Membership,
     links: &Links,
     chain: &Chain,
 ) -> Result<Health, Problem> {
@@ -64,7 +75,11 @@ pub(super) fn check_health(
     let heard = percent(status.heard_stake);
     let committee = &status.committee;
     let beyond_mtu = links.too_small_mtu.iter().map(|&peer| committee.stake(peer)).sum::<Stake>();
-    if status.banned {
+    if membership == Membership::Joining {
+        Err(explain(Code::CatchingUp, "it has not reached its first epoch yet"))
+    } else if !membership.is_in_committee() {
+        Err(explain(Code::Unavailable, "its key has left the committee"))
+    } else if status.banned {
         Err(explain(Code::Banned, format!("{}% of the stake has banned it", percent(status.banned_by_stake))))
     } else if status.hung_disk {
         Err(explain(Code::Unavailable, "its disk does not answer, so it casts no vote"))

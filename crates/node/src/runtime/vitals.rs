@@ -2,6 +2,7 @@
 
 use std::time::Duration;
 
+use tidewater_api::Membership;
 use tidewater_validator::{Phase, Status, Time};
 
 /// How often the status is looked at. It is also how long a start may take without comment.
@@ -10,6 +11,9 @@ const REPEAT_INTERVAL: Duration = Duration::from_secs(30);
 
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]
 enum Condition {
+    Joining,
+    Retired,
+    Released,
     Banned,
     Unconfirmed,
     HungDisk,
@@ -32,8 +36,11 @@ impl Vitals {
     }
 
     /// Logs each change of condition, and a bad one again from time to time.
-    pub(super) fn check(&mut self, now: Time, status: &Status) {
+    pub(super) fn check(&mut self, now: Time, status: &Status, membership: Membership) {
         let condition = match status.phase {
+            _ if membership == Membership::Joining => Condition::Joining,
+            _ if membership == Membership::Retired => Condition::Retired,
+            _ if membership == Membership::Released => Condition::Released,
             _ if status.unanswered.as_ref().is_some_and(|it| !it.is_confirmed) => Condition::Unconfirmed,
             _ if status.hung_disk => Condition::HungDisk,
             _ if status.unheard => Condition::Unheard,
@@ -53,6 +60,13 @@ impl Vitals {
         let heard_percent =
             (u128::from(status.heard_stake) * 100 / u128::from(status.committee.total())) as u64;
         match condition {
+            Condition::Joining => tracing::info!(height, "following the chain to this key's first epoch"),
+            Condition::Retired => {
+                tracing::info!(
+                    "this key has left the committee; keep it running until its shares are handed over"
+                );
+            }
+            Condition::Released => tracing::info!("this key has left the committee, and may be switched off"),
             Condition::Banned => {
                 tracing::error!(
                     height,

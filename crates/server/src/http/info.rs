@@ -4,7 +4,7 @@ use axum::Json;
 use axum::extract::State;
 use axum::http::header::CONTENT_TYPE;
 use axum::response::{IntoResponse, Response};
-use tidewater_api::{Health, Status, Validators};
+use tidewater_api::{Health, Status};
 use tidewater_chain::Genesis;
 
 use super::Shared;
@@ -47,11 +47,4 @@ pub(super) async fn metrics(State(api): Shared) -> Response {
     responses((status = 200, description = "The genesis", body = Genesis)))]
 pub(super) async fn genesis(State(api): Shared) -> Response {
     api.document(&api.genesis).await
-}
-
-/// The validators and their stake.
-#[utoipa::path(get, path = "/v1/validators", tag = "chain",
-    responses((status = 200, description = "The committee", body = Validators)))]
-pub(super) async fn validators(State(api): Shared) -> Response {
-    api.document(&api.validators).await
 }

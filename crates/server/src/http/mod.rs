@@ -2,6 +2,7 @@
 
 mod backlog;
 mod blocks;
+mod committee;
 mod connection;
 mod dashboard;
 mod description;
@@ -13,6 +14,7 @@ mod info;
 mod lanes;
 mod lines;
 mod parameters;
+mod proposals;
 mod queries;
 mod room;
 mod server;
@@ -38,7 +40,7 @@ use axum::response::{IntoResponse, Response};
 use axum::routing::get;
 use futures_util::{Stream, StreamExt};
 use serde::Serialize;
-use tidewater_api::{Code, MAX_TRANSFER_JSON_BYTES, Problem, Validators};
+use tidewater_api::{Code, MAX_TRANSFER_JSON_BYTES, Problem};
 use tower_http::cors::CorsLayer;
 use utoipa::OpenApi;
 use utoipa_axum::router::OpenApiRouter;
@@ -46,6 +48,7 @@ use utoipa_axum::routes;
 
 use self::failure::Reply;
 use self::parameters::Known;
+use self::proposals::Proposals;
 use self::room::{Room, SMALL_BYTES};
 pub use self::server::{Listener, Server};
 use self::upload::Upload;
@@ -62,6 +65,7 @@ struct Api {
     desk: Desk,
     room: Room,
     watchlists: Watchlists,
+    proposals: Proposals,
     upload: Upload,
     /// For the bundles of snapshots that wait for `room` and `upload`.
     bundle_turns: Gate,
@@ -69,13 +73,13 @@ struct Api {
     excerpts_upload: Upload,
     proofs_upload: Upload,
     documents_upload: Upload,
-    /// The answers that never change, which for a large committee take milliseconds to write.
+    /// For a large committee it takes milliseconds to write.
     genesis: Bytes,
-    validators: Bytes,
+    committee: committee::Written,
 }
 
 impl Api {
-    /// Sends an answer that never changes. That takes no work, so nothing else would keep it from filling the line: the
+    /// Sends an answer that is written already. That takes no work, so nothing else would keep it from filling the line: the
     /// genesis of 1,200 validators has 0.8 MB.
     async fn document(&self, text: &Bytes) -> Response {
         self.documents_upload.wait_to_send(text.len()).await;
@@ -96,7 +100,7 @@ type Shared = State<Arc<Api>>;
 struct Description;
 
 fn router(node: Arc<Service>, desk: Desk, room: Room) -> Router {
-    let (genesis, validators) = (to_json(node.chain.genesis()), to_json(&Validators::from(&*node.chain)));
+    let genesis = to_json(node.chain.genesis());
     let api = Arc::new(Api {
         upload: Upload::new(node.blocks_mb_per_s),
         bundle_turns: Gate::new(snapshots::BUNDLES_WAITING, 1),
@@ -107,8 +111,9 @@ fn router(node: Arc<Service>, desk: Desk, room: Room) -> Router {
         desk,
         room,
         watchlists: Watchlists::new(),
+        proposals: Proposals::new(),
         genesis,
-        validators,
+        committee: committee::Written::default(),
     });
     let of_the_chain = OpenApiRouter::new()
         .routes(routes!(transfers::submit))
@@ -146,7 +151,9 @@ fn router(node: Arc<Service>, desk: Desk, room: Room) -> Router {
         .routes(routes!(info::metrics))
         .routes(routes!(epochs::epochs))
         .routes(routes!(info::genesis))
-        .routes(routes!(info::validators))
+        .routes(routes!(committee::validators))
+        .routes(routes!(committee::members))
+        .routes(routes!(proposals::propose))
         .merge(of_the_chain)
         .merge(proven)
         .merge(live)

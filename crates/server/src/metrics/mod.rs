@@ -14,7 +14,7 @@ use prometheus_client::metrics::family::Family;
 use prometheus_client::metrics::gauge::{ConstGauge, Gauge};
 use prometheus_client::metrics::histogram::Histogram;
 use prometheus_client::registry::{Metric, Registry};
-use tidewater_api::{Lacking, Phase, Status};
+use tidewater_api::{Lacking, Membership, Phase, Status};
 use tidewater_chain::Header;
 use tidewater_net::{Priority, Stats, Survey, Traffic};
 use tidewater_validator as validator;
@@ -209,6 +209,10 @@ impl Scrape {
         self.gauge("serving", "1 while it answers clients", status.serving.into());
         self.gauge("healthy", "1 while /health answers 200", status.healthy.into());
         self.gauge("height", "The height of the last final block", status.height as f64);
+        self.gauge("epoch", "The epoch of the last final block", status.epoch.into());
+        let blocks_left =
+            status.boundary_height.map_or(f64::NAN, |it| it.saturating_sub(status.height) as f64);
+        self.gauge("blocks_to_boundary", "Blocks left in this epoch, once a change is final", blocks_left);
         let ahead_ms = UNIX_EPOCH.elapsed().unwrap_or_default().as_millis() as f64 - status.unix_ms as f64;
         self.gauge(
             "clock_ahead_seconds",
@@ -227,6 +231,16 @@ impl Scrape {
 
     /// Adds the gauges of a validator's part in consensus.
     pub fn voting(&mut self, status: &Status) {
+        let is_released = status.membership == Some(Membership::Released);
+        let is_retired = is_released || status.membership == Some(Membership::Retired);
+        self.gauge("retired", "1 once its key has left the committee", is_retired.into());
+        self.gauge("released", "1 once it may then be switched off", is_released.into());
+        let handed_over = status.handed_over_percent.map_or(f64::NAN, |percent| f64::from(percent) / 100.);
+        self.gauge(
+            "archive_handed_over_ratio",
+            "New stake that has its old shares, during a hand-over",
+            handed_over,
+        );
         self.gauge("heard_stake", "Stake lately heard from, ours included", status.heard_stake as f64);
         self.gauge("silent_validators", "Validators not lately heard from", status.silent.len() as f64);
         self.gauge(

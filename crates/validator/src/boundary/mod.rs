@@ -177,7 +177,10 @@ impl Boundary {
         match finding {
             Finding::Proposal(approved) if from == cx.me || self.proposal.is_none() => {
                 let hash = approved.proposal.hash(&cx.chain.id());
-                self.proposal = Some(Held { approved, hash, since: cx.now, next_offer: cx.now });
+                // Anyone can post an approved proposal again and again, which must not put off its announcement.
+                let (since, next_offer) =
+                    self.proposal.as_ref().map_or((cx.now, cx.now), |it| (it.since, it.next_offer));
+                self.proposal = Some(Held { approved, hash, since, next_offer });
             }
             Finding::Change(change) => return Some(Output::Change(change)),
             Finding::Epoch(epoch) => {

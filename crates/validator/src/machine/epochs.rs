@@ -88,6 +88,16 @@ impl Validator {
         self.peers.committee().contains(self.cx.me)
     }
 
+    /// All the validators that matter now: the members, and around a boundary the newcomers and the leavers.
+    pub fn roster(&self) -> &Arc<Committee> {
+        self.peers.roster()
+    }
+
+    /// [`crate::Tuning::pace`], in the present committee.
+    pub fn pace(&self) -> Option<std::num::NonZeroU32> {
+        self.cx.tuning.pace(&self.cx.chain, self.peers.committee(), self.cx.me)
+    }
+
     /// Whether our keys have left the committee for good. It then only tells sleepers of the epochs that it knows.
     pub fn is_retired(&self) -> bool {
         self.crossing.is_retired

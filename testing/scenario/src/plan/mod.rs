@@ -191,6 +191,7 @@ impl Plan {
             data_dir,
             listen: Some(bind),
             moved: self.ids().filter(has_moved).map(|id| (self.name(id), self.address(id))).collect(),
+            sources: Vec::new(),
             link_versions: None,
             api: bind,
             workers: self.scenario.workers,

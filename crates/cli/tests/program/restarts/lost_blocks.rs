@@ -5,11 +5,6 @@ use crate::common::eventually;
 
 const FOLLOWER: u16 = 4;
 
-fn metric(chain: &Chain, id: u16, name: &str) -> f64 {
-    let (metrics, prefix) = (chain.get(id, "/metrics"), format!("tidewater_{name} "));
-    metrics.lines().find_map(|line| line.strip_prefix(&prefix)?.parse().ok()).unwrap_or(f64::NAN)
-}
-
 #[test]
 fn a_lost_volume_that_one_operator_restores_from_a_follower_comes_back_at_all_validators() {
     let mut chain = Chain::prepare(4);
@@ -25,10 +20,10 @@ fn a_lost_volume_that_one_operator_restores_from_a_follower_comes_back_at_all_va
     let receipt: serde_json::Value = serde_json::from_str(&chain.folder.read("paid.json")).unwrap();
     let height = receipt["block"]["header"]["height"].as_u64().unwrap();
     eventually("all drop it", || {
-        chain.all().all(|id| metric(&chain, id, "first_whole_height") > height as f64)
+        chain.all().all(|id| chain.metric(id, "first_whole_height") > height as f64)
     });
-    eventually("the follower has it", || metric(&chain, FOLLOWER, "height") > height as f64 + 256.);
-    assert!([0, FOLLOWER].iter().all(|&id| metric(&chain, id, "disk_free_bytes") > 0.));
+    eventually("the follower has it", || chain.metric(FOLLOWER, "height") > height as f64 + 256.);
+    assert!([0, FOLLOWER].iter().all(|&id| chain.metric(id, "disk_free_bytes") > 0.));
 
     chain.kill(chain.all());
     chain.each(chain.all(), &format!("rm v#/data/shares/000000/{:09}", (height - 1) / 64));
@@ -42,7 +37,7 @@ fn a_lost_volume_that_one_operator_restores_from_a_follower_comes_back_at_all_va
     chain.folder.fails(&restore(&first), &["0 blocks are restored", "with a follower"]);
     assert_eq!(chain.folder.json(&restore(&follower))["restored_blocks"], 64);
 
-    eventually("all are whole", || chain.all().all(|id| metric(&chain, id, "archive_lacking_shares") == 0.));
+    eventually("all are whole", || chain.all().all(|id| chain.metric(id, "archive_lacking_shares") == 0.));
     let rescued = || chain.folder.path("v1/data/shares/rescued").read_dir().unwrap().count();
     eventually("the whole copy goes", || rescued() == 0);
     for id in chain.all() {

@@ -1,7 +1,6 @@
 //! Restarts, reboots and restored disks, with nothing but `init`, `run`, `confirm` and the generated config.
 
 mod anchors;
-mod chain;
 mod intact;
 mod known_issues;
 mod lost_blocks;
@@ -10,3 +9,5 @@ mod old;
 mod second_copy;
 mod strangers;
 mod users;
+
+use crate::chain;

@@ -58,6 +58,11 @@ impl Clock {
         Self { wall_clock, believed: None, doubted: None, has_agreed: false, ceiling, has_warned: false }
     }
 
+    /// Takes the rule of the present epoch.
+    pub(super) fn follow(&mut self, rule: TimeRule) {
+        self.ceiling.take_if(|_| rule.may_leap_back());
+    }
+
     /// The time, when the last final block is dated `chain_ms`.
     pub(super) fn read(&mut self, chain_ms: UnixMs) -> UnixMs {
         self.read_at((self.wall_clock)(), uptime(), chain_ms)

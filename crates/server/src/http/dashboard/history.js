@@ -1,6 +1,7 @@
 // What became of the latest slots.
 
 export const KEPT_SLOTS = 192;
+const SLOTS_PER_EPOCH = 1e10;
 const RATE_SPAN_MS = 10_000;
 const SHORTEST_SPAN_MS = 1000;
 
@@ -66,7 +67,8 @@ export class History {
   }
 
   #onFinal({ slot, height, parent, transfers }, state) {
-    for (let passed = Math.max(parent.slot + 1, slot - KEPT_SLOTS); passed < slot; passed++) {
+    const firstOfEpoch = slot - ((slot - 1) % SLOTS_PER_EPOCH);
+    for (let passed = Math.max(parent.slot + 1, firstOfEpoch, slot - KEPT_SLOTS); passed < slot; passed++) {
       this.#entry(passed).state = "skipped";
     }
     const known = this.#entry(slot);

@@ -3,16 +3,19 @@
 import { Problem, get, lines, proofs } from "./api.js";
 import { History, KEPT_SLOTS } from "./history.js";
 import { startLookup } from "./lookup.js";
+import { showMembers } from "./members.js";
 import { showHistory } from "./slots.js";
 import { showStatus, showVerdict } from "./status.js";
 
 const POLL_MS = 500;
+const MEMBERS_MS = 3000;
 const RETRY_MS = 1000;
 const DRAW_MS = 200;
 
 const history = new History();
 let stream = new AbortController();
-let chain;
+let chainId;
+let committee;
 
 /** Runs `work` again and again, while the page can be seen. */
 async function repeat(pauseMs, work, onFailure) {
@@ -24,13 +27,13 @@ async function repeat(pauseMs, work, onFailure) {
 
 async function pollStatus() {
   const status = await get("v1/status");
-  chain ??= {
-    id: status.chain_id,
-    validators: (await get("v1/validators")).validators.sort((a, b) => b.stake - a.stake),
-  };
-  if (chain.id !== status.chain_id) return location.reload();
+  if ((chainId ??= status.chain_id) !== status.chain_id) return location.reload();
+  if (!committee || committee.epoch < status.epoch) {
+    committee = await get("v1/validators");
+    committee.validators.sort((a, b) => b.stake - a.stake);
+  }
   document.body.classList.remove("stale");
-  showStatus(status, chain.validators);
+  showStatus(status, committee.validators);
 }
 
 function showSilence(error) {
@@ -66,7 +69,8 @@ async function fillIn(height) {
 document.addEventListener("visibilitychange", () => document.hidden && stream.abort());
 startLookup();
 repeat(POLL_MS, pollStatus, showSilence);
-// The status explains why a stream fails.
+// The status explains why these fail.
+repeat(MEMBERS_MS, async () => showMembers(await get("v1/members")), () => {});
 repeat(RETRY_MS, followEvents, () => {});
 repeat(DRAW_MS, async () => showHistory(history, performance.now()), reportError);
 // In a stall no event comes, and the slots that led up to it matter most.

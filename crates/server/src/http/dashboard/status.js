@@ -30,6 +30,11 @@ export function showStatus(status, validators) {
 function judge(status, heard) {
   const hears = `It hears from ${heard}% of the stake`;
   const quiet = `Nothing has become final here for ${duration(status.since_final_ms)}.`;
+  if (status.membership === "released") return ["good", "Retired", "Its key has left the committee, and it may be switched off."];
+  if (status.membership === "retired") {
+    return ["slow", "Handing over", "Its key has left the committee. Keep it running until the others have its shares of old blocks."];
+  }
+  if (status.membership === "joining") return ["slow", "Joining", "It votes once it has followed the chain to its first epoch."];
   if (status.banned) {
     const who = `Validators with ${percent(status.banned_by_stake, status.total_stake)}% of the stake have caught it sending something forged.`;
     return ["bad", "Banned", who, "It takes no transfer until ten minutes after the last time. Check its machine and who holds its key."];
@@ -109,15 +114,16 @@ function showCommittee(status, validators) {
   const markPixels = Math.min(20, Math.floor(Math.sqrt(MARKS_AREA / validators.length)));
   byId("committee").style.setProperty("--mark", `${markPixels}px`);
   fill(byId("committee"), validators, () => element("i"), (mark, { id, stake, entry }) => {
-    mark.title ||= `${share(stake)} of the stake: #${id} ${entry.name}`;
+    const title = `${share(stake)} of the stake: ${entry.name}`;
+    if (mark.title !== title) mark.title = title;
     mark.classList.toggle("silent", ids.has(id));
   });
 
   const stake = share(status.total_stake - status.heard_stake);
   const summary = `${count(silent.length, "validator")} with ${stake} of the stake: down, cut off, or not voting yet.`;
   write(byId("silence"), silent.length ? summary : "Nobody.");
-  const makeRow = () => element("li", {}, element("span", { className: "note" }), element("bdi"), element("span"));
-  fill(byId("silent"), silent, makeRow, (row, { id, stake, entry }) => {
-    [`#${id}`, entry.name, share(stake)].forEach((text, place) => write(row.children[place], text));
+  const makeRow = () => element("li", {}, element("bdi"), element("span"));
+  fill(byId("silent"), silent, makeRow, (row, { stake, entry }) => {
+    [entry.name, share(stake)].forEach((text, place) => write(row.children[place], text));
   });
 }

@@ -1,4 +1,4 @@
-//! Validators of equal stake, each in a folder of its own with the generated config, and what can befall their machines.
+//! Validators, each in a folder of its own with the generated config, and what can befall their machines.
 
 use std::collections::BTreeMap;
 use std::fs;
@@ -33,26 +33,37 @@ pub(super) struct Chain {
 impl Chain {
     /// The genesis and the configs. The ports after the validators' are free for one more.
     pub(super) fn prepare(count: u16) -> Self {
-        let (folder, port) = (Folder::new(), free_ports(count + 1));
-        let mut entries = String::new();
-        for id in 0..count {
-            let (key, port) = (format!("v{id}/validator.key"), port + id);
-            fs::create_dir(folder.path(&format!("v{id}"))).unwrap();
-            folder.validator_key(&key);
-            let entry = folder.ok(&format!("entry --key {key} --name v{id} --address 127.0.0.1:{port}"));
-            folder.write(&format!("{id}.json"), entry);
-            let config = folder.ok("config").replace(":8700", &format!(":{port}"));
-            folder.write(&format!("v{id}/validator.toml"), config);
-            entries += &format!(" {id}.json=1");
+        Self::prepare_with(&vec![1; count.into()], 1, "")
+    }
+
+    /// With other `stakes`, ports for so many `more`, and further `options` of the genesis.
+    pub(super) fn prepare_with(stakes: &[u64], more: u16, options: &str) -> Self {
+        let count = stakes.len() as u16;
+        let chain =
+            Self { running: BTreeMap::new(), folder: Folder::new(), count, port: free_ports(count + more) };
+        let (folder, mut entries) = (&chain.folder, String::new());
+        for (id, stake) in (0..).zip(stakes) {
+            chain.make_entry(id, &format!("v{id}"));
+            entries += &format!(" {id}.json={stake}");
         }
         folder.ok("keygen account shop.key");
-        folder.write("balances.csv", format!("{},500", folder.ok("address shop.key")));
+        folder.write("balances.csv", format!("{},500000", folder.ok("address shop.key")));
         // With their true times, no two runs make the same blocks.
-        let terms = format!("--slot-ms 100 --start-ms {}", tidewater_node::wall_clock_ms());
+        let terms = format!("--slot-ms 100 --start-ms {} {options}", tidewater_node::wall_clock_ms());
         folder.ok(&format!("genesis --name harbour {terms} --balances balances.csv {entries}"));
-        let chain = Self { running: BTreeMap::new(), folder, count, port };
         chain.each(chain.all(), "cp genesis.json accounts.bin v#");
         chain
+    }
+
+    /// Makes the folder of `id` with a key and a config, and its entry.
+    pub(super) fn make_entry(&self, id: u16, name: &str) {
+        let (folder, key, port) = (&self.folder, format!("v{id}/validator.key"), self.port(id));
+        fs::create_dir(folder.path(&format!("v{id}"))).unwrap();
+        folder.validator_key(&key);
+        let entry = folder.ok(&format!("entry --key {key} --name {name} --address 127.0.0.1:{port}"));
+        folder.write(&format!("{id}.json"), entry);
+        let config = folder.ok("config").replace(":8700", &format!(":{port}"));
+        folder.write(&format!("v{id}/validator.toml"), config);
     }
 
     pub(super) fn launched(count: u16) -> Self {
@@ -175,7 +186,12 @@ impl Chain {
         serde_json::from_str(&self.get(id, "/v1/status")).unwrap_or_default()
     }
 
-    fn height(&self, id: u16) -> Option<u64> {
+    pub(super) fn metric(&self, id: u16, name: &str) -> f64 {
+        let (metrics, prefix) = (self.get(id, "/metrics"), format!("tidewater_{name} "));
+        metrics.lines().find_map(|line| line.strip_prefix(&prefix)?.parse().ok()).unwrap_or(f64::NAN)
+    }
+
+    pub(super) fn height(&self, id: u16) -> Option<u64> {
         self.status(id)["height"].as_u64()
     }
 
@@ -192,7 +208,7 @@ impl Chain {
         eventually("new blocks", || ids().all(|id| self.height(id) >= Some(goal)));
     }
 
-    fn header(&self, id: u16, height: u64) -> Value {
+    pub(super) fn header(&self, id: u16, height: u64) -> Value {
         let mut header = Value::Null;
         eventually("the block", || {
             let answer = self.get(id, &format!("/v1/blocks/{height}?transfers=false"));

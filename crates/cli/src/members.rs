@@ -1,0 +1,111 @@
+//! Lists the validators, so that operators can see whom to remove.
+
+use std::cmp::Reverse;
+use std::time::Duration;
+
+use anyhow::Result;
+use tidewater_api::{Code, MemberStatus, Members, Seen};
+use tidewater_client::{Error, Fault, within};
+
+use crate::connection::Api;
+use crate::output::{Output, percent, time};
+
+const TIMEOUT: Duration = Duration::from_secs(5);
+const HEADINGS: [&str; 9] =
+    ["#", "NAME", "STAKE", "SHARE", "ADDRESS", "VERSION", "LAST VOTE", "SLOTS MISSED", "EVIDENCE"];
+/// One long name or address does not widen every row.
+const WIDEST_COLUMN: usize = 48;
+
+/// List the validators, largest first, with what one node has seen of each since it started
+///
+/// This is one node's word. Ask several before you propose to remove anyone: one that is cut off looks like one that is dead.
+#[derive(clap::Args)]
+#[command(mut_arg("endpoints", |api| api.help("The node. Of a list, the first that answers")))]
+#[command(after_help = "Example:\n  tidewater validators --api 127.0.0.1:8700")]
+pub(crate) struct ListMembers {
+    #[command(flatten)]
+    api: Api,
+}
+
+impl ListMembers {
+    pub(crate) async fn run(self, out: Output) -> Result<()> {
+        let members = fetch(&self.api).await?;
+        out.show(&describe(&members), &serde_json::to_value(&members)?)
+    }
+}
+
+pub(crate) async fn fetch(api: &Api) -> Result<Members> {
+    let mut faults = Vec::new();
+    for endpoint in &api.endpoints {
+        match within(TIMEOUT, endpoint.get("/v1/members")).await {
+            Ok(members) => return Ok(members),
+            Err(fault) if fault.code() == Some(Code::NotFound) => {
+                faults.push((
+                    endpoint.to_string(),
+                    Fault::Wrong("it has no table of members; upgrade it to 0.2.0"),
+                ));
+            }
+            Err(fault) => faults.push((endpoint.to_string(), fault)),
+        }
+    }
+    Err(Error::Unanswered(faults).into())
+}
+
+fn describe(Members { epoch, boundary_height, members }: &Members) -> String {
+    let total = members.iter().map(|it| it.stake).fold(0, u64::saturating_add);
+    let mut sorted = Vec::from_iter(members);
+    sorted.sort_by_key(|it| Reverse(it.stake));
+    let rows = Vec::from_iter(
+        [HEADINGS.map(String::from)].into_iter().chain(sorted.iter().map(|it| row(it, total))),
+    );
+    let widths: [_; HEADINGS.len()] = std::array::from_fn(|column| {
+        rows.iter()
+            .map(|row| row[column].chars().count())
+            .filter(|&it| it <= WIDEST_COLUMN)
+            .max()
+            .unwrap_or(0)
+    });
+    let line = |row: &[String; HEADINGS.len()]| {
+        let cells = row.iter().zip(widths).map(|(cell, width)| format!("{cell:width$}"));
+        Vec::from_iter(cells).join("  ").trim_end().to_owned()
+    };
+    let end = boundary_height.map_or_else(String::new, |height| format!(", which ends at height {height}"));
+    format!("Epoch {epoch}{end}.\n{}", Vec::from_iter(rows.iter().map(line)).join("\n"))
+}
+
+/// Strangers choose the names and addresses, so they are escaped for the terminal.
+fn row(it: &MemberStatus, total: u64) -> [String; HEADINGS.len()] {
+    let Seen { address, link_version, last_vote_ms, slots_led, slots_missed } = &it.seen;
+    [
+        it.member.to_string(),
+        format!("{:?}", it.name),
+        match it.next_stake.filter(|&next| next != it.stake) {
+            Some(next) => format!("{}, then {next}", it.stake),
+            None => it.stake.to_string(),
+        },
+        percent(it.stake, total),
+        address.as_ref().unwrap_or(&it.published_address).escape_debug().to_string(),
+        link_version.map_or("no link".into(), |version| format!("link {version}")),
+        last_vote_ms.map_or("none seen".into(), |ms| format!("{} ago", time(Duration::from_millis(ms)))),
+        format!("{slots_missed} of {slots_led}"),
+        if it.evidence > 0 { "SIGNED TWICE" } else { "none" }.into(),
+    ]
+}
+
+#[test]
+fn a_name_or_an_address_cannot_steer_the_terminal_or_add_a_row() {
+    let text = "a\n\u{1b}[2J\u{202e}\u{9b}";
+    let member = MemberStatus {
+        member: 0,
+        id: 0,
+        name: text.into(),
+        published_address: text.into(),
+        stake: u64::MAX,
+        next_stake: Some(0),
+        evidence: 1,
+        seen: Seen::default(),
+    };
+    let table = describe(&Members { epoch: 1, boundary_height: Some(8), members: vec![member; 2] });
+    assert!(table.lines().all(|line| line.chars().all(|letter| matches!(letter, ' '..='~'))), "{table}");
+    assert_eq!((table.lines().count(), table.matches("SIGNED TWICE").count()), (4, 2), "{table}");
+}

@@ -1,0 +1,108 @@
+//! Writing a proposal.
+
+use std::path::{Path, PathBuf};
+use std::time::Duration;
+
+use anyhow::{Context, Result, bail, ensure};
+use tidewater_chain::{
+    Change, Committee, Entry, Epoch, Height, Member, MemberNumber, PROTOCOL, Parameter, Proposal, Stake,
+};
+
+use super::summary::Summary;
+use crate::connection::Connection;
+use crate::genesis::parse_member;
+use crate::output::{Output, note, print};
+use crate::{files, keys};
+
+/// How long operators have to approve, unless the proposal says otherwise.
+const LIFETIME: Duration = Duration::from_secs(7 * 86_400);
+
+/// Print a proposal to change the committee or a parameter. It needs no key, and changes nothing yet
+///
+/// All its changes take effect together. A member is given by its name, or as #NUMBER. A chain of an older protocol is also
+/// moved to the latest.
+#[derive(clap::Args)]
+#[command(after_help = "Examples:
+  tidewater propose --admit di.json=25 > proposal.json
+  tidewater propose --remove cy --stake bo=30 > proposal.json
+  tidewater propose --replace ana=ana-new.json > proposal.json")]
+pub(crate) struct Propose {
+    /// Admit a validator: the entry that it has published, and its stake
+    #[arg(long, value_name = "ENTRY=STAKE", value_parser = parse_member, num_args = 1..)]
+    admit: Vec<(PathBuf, Stake)>,
+    /// Give a member the keys, name and address of a new entry. It keeps its stake
+    #[arg(long, value_name = "NAME=ENTRY", value_parser = parse_pair::<PathBuf>, num_args = 1..)]
+    replace: Vec<(String, PathBuf)>,
+    /// Give a member another stake
+    #[arg(long, value_name = "NAME=STAKE", value_parser = parse_pair::<Stake>, num_args = 1..)]
+    stake: Vec<(String, Stake)>,
+    /// Remove a member
+    #[arg(long, value_name = "NAME", num_args = 1..)]
+    remove: Vec<String>,
+    /// Set the most transfers that a block may hold, from 250 to 100,000
+    #[arg(long, value_name = "N")]
+    block_transfers: Option<u32>,
+    /// The last height at which it can be enacted [default: a week's blocks from now]
+    #[arg(long, value_name = "HEIGHT")]
+    expires: Option<Height>,
+    #[command(flatten)]
+    connection: Connection,
+}
+
+impl Propose {
+    pub(crate) async fn run(self, out: Output) -> Result<()> {
+        let client = self.connection.client()?;
+        let height = client.height().await?;
+        client.sync_epochs().await?;
+        let (chain, epoch) = (client.chain(), client.chain().latest_epoch());
+        let expires = self.expires.unwrap_or(height + LIFETIME.div_duration_f64(chain.slot_time()) as Height);
+        ensure!(expires > height, "the chain is at height {height} already; give a later --expires, or none");
+        let proposal = Proposal { previous: epoch.hash, expires, changes: self.changes(epoch)? };
+        let summary = Summary::new(chain, &proposal, &super::preview(chain, &proposal)?);
+        if !out.json {
+            note(&format!("{summary}\nSend it to every operator, present and new, for `tidewater approve`."));
+        }
+        print(&serde_json::to_string_pretty(&proposal)?)
+    }
+
+    fn changes(&self, Epoch { committee, parameters, .. }: &Epoch) -> Result<Vec<Change>> {
+        let mut changes = Vec::new();
+        for (path, stake) in &self.admit {
+            changes.push(Change::Admit(Member { stake: *stake, entry: read_entry(path)? }));
+        }
+        for (name, path) in &self.replace {
+            changes.push(Change::ReplaceKeys { member: find(committee, name)?, entry: read_entry(path)? });
+        }
+        let stakes = self.stake.iter().map(|(name, stake)| (name, *stake));
+        for (name, stake) in stakes.chain(self.remove.iter().map(|name| (name, 0))) {
+            changes.push(Change::SetStake { member: find(committee, name)?, stake });
+        }
+        changes.extend(self.block_transfers.map(Parameter::BlockTransfers).map(Change::Set));
+        changes
+            .extend((parameters.protocol < PROTOCOL).then_some(Change::Set(Parameter::Protocol(PROTOCOL))));
+        ensure!(!changes.is_empty(), "say what is to change; `tidewater propose --help` lists the options");
+        Ok(changes)
+    }
+}
+
+fn parse_pair<T: std::str::FromStr>(text: &str) -> Result<(String, T)> {
+    let (name, value) = text.rsplit_once('=').context("write the member's name, `=` and the new value")?;
+    Ok((name.to_owned(), value.parse().ok().context("the stake must be a whole number")?))
+}
+
+fn read_entry(path: &Path) -> Result<Entry> {
+    Ok(files::read_json::<keys::EntryFile>(path, "a validator's entry")?.entry)
+}
+
+/// It never guesses, or a member could name itself so that another is removed in its place.
+fn find(committee: &Committee, name: &str) -> Result<MemberNumber> {
+    let number = name.strip_prefix('#').and_then(|number| number.parse().ok());
+    let fits = |&(id, entry): &(_, &Entry)| entry.name == name || committee.member(id) == number;
+    match Vec::from_iter(committee.entries().filter(fits).filter_map(|(id, _)| committee.member(id)))[..] {
+        [member] => Ok(member),
+        [] => bail!("no member is named {name:?}; `tidewater validators` lists them"),
+        ref members => bail!(
+            "{name:?} could be any of the members {members:?}; write the one that you mean as #NUMBER, if need be with a leading zero"
+        ),
+    }
+}

@@ -1,0 +1,100 @@
+//! Says in words what a proposal changes. Strangers choose the names, so those are quoted and escaped.
+
+use std::fmt;
+
+use serde::Serialize;
+use tidewater_chain::{
+    Chain, Change, Committee, Entry, EpochNumber, EpochParameters, Hash, Height, Member, MemberNumber,
+    Parameter, Preview, Proposal, Stake,
+};
+
+use crate::genesis::{counted, warn_of_large_stake};
+
+/// Under a fifth may lie. A smaller change of voting power than this is not worth a warning.
+const NOTABLE_CHANGE: f64 = 0.05;
+
+#[derive(Serialize)]
+pub(super) struct Summary {
+    proposal: Hash,
+    chain: String,
+    epoch: EpochNumber,
+    expires: Height,
+    changes: Vec<String>,
+    outcome: String,
+    voting_power_change: f64,
+    warnings: Vec<String>,
+}
+
+impl Summary {
+    pub(super) fn new(chain: &Chain, proposal: &Proposal, preview: &Preview) -> Self {
+        let (Preview { present, coming, .. }, epoch) = (preview, chain.latest_epoch());
+        let size =
+            |it: &Committee| format!("{} with stake {}", counted(it.count() as u64, "validator"), it.total());
+        let (voting_power_change, mut warnings) = (preview.voting_power_change(), Vec::new());
+        if voting_power_change > NOTABLE_CHANGE {
+            warnings.push(format!(
+                "Note: {:.1}% of the voting power changes hands. Approve only if you trust those who gain it.",
+                voting_power_change * 100.
+            ));
+        }
+        warnings.extend(warn_of_large_stake(coming));
+        Self {
+            proposal: proposal.hash(&chain.id()),
+            chain: chain.genesis().name.clone(),
+            epoch: epoch.number + 1,
+            expires: proposal.expires,
+            changes: proposal.changes.iter().map(|it| describe(it, preview, epoch.parameters)).collect(),
+            outcome: format!("The committee is {}, and will be {}.", size(present), size(coming)),
+            voting_power_change,
+            warnings,
+        }
+    }
+}
+
+impl fmt::Display for Summary {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        let Self { proposal, chain, epoch, expires, outcome, .. } = self;
+        writeln!(f, "Proposal {proposal}")?;
+        writeln!(f, "It begins epoch {epoch} of the chain {chain:?}, if it is enacted by height {expires}:")?;
+        self.changes.iter().try_for_each(|change| writeln!(f, "  {change}"))?;
+        f.write_str(outcome)?;
+        self.warnings.iter().try_for_each(|warning| write!(f, "\n{warning}"))
+    }
+}
+
+fn describe(change: &Change, Preview { present, coming, .. }: &Preview, now: EpochParameters) -> String {
+    let member = |number: MemberNumber| {
+        let id = present.validator_of(number).expect("the proposal has been checked");
+        (&present.entry(id).expect("a member has an entry").name, share(present.stake(id), present))
+    };
+    let keys = |Entry { name, address, vote_key, .. }: &Entry| {
+        format!("{name:?} at {address}, whose vote key begins {:.32}", vote_key.to_string())
+    };
+    match *change {
+        Change::Admit(Member { stake, ref entry }) => {
+            format!("Admit {}, with stake {}.", keys(entry), share(stake, coming))
+        }
+        Change::ReplaceKeys { member: number, ref entry } => {
+            let (name, stake) = member(number);
+            format!("Retire the keys of {name:?}, and give its stake of {stake} to {}.", keys(entry))
+        }
+        Change::SetStake { member: number, stake } => match (member(number), stake) {
+            ((name, was), 0) => format!("Remove {name:?}, which has stake {was}."),
+            ((name, was), _) => {
+                format!("Change the stake of {name:?} from {was} to {}.", share(stake, coming))
+            }
+        },
+        Change::Set(Parameter::Protocol(version)) => format!(
+            "Change the protocol from version {} to {version}. A validator or follower that has not been upgraded stops there.",
+            now.protocol
+        ),
+        Change::Set(Parameter::BlockTransfers(limit)) => format!(
+            "Change the block limit from {} to {limit} transfers. Every validator must be able to carry that many in a slot.",
+            now.block_transfers
+        ),
+    }
+}
+
+fn share(stake: Stake, of: &Committee) -> String {
+    format!("{stake} ({})", crate::output::percent(stake, of.total()))
+}

@@ -1,0 +1,56 @@
+//! Members that leave, and the old blocks that they held.
+
+use rustix::process::Signal;
+use serde_json::Value;
+
+use crate::chain::Chain;
+use crate::common::eventually;
+
+impl Chain {
+    #[track_caller]
+    fn switch_off_when_told(&mut self, id: u16) {
+        let status = format!("status --api 127.0.0.1:{}", self.port(id));
+        let is_told =
+            || String::from_utf8_lossy(&self.folder.run(&status).stdout).contains("You may switch it off");
+        eventually("it is released", is_told);
+        assert!(self.running.remove(&id).unwrap().stop(Signal::TERM));
+    }
+
+    /// Pays, and waits until all have dropped that block. Gives the receipt.
+    fn pay_and_forget(&self) -> Value {
+        self.pay(0, "old.json");
+        let receipt: Value = serde_json::from_str(&self.folder.read("old.json")).unwrap();
+        let height = receipt["block"]["header"]["height"].as_f64().unwrap();
+        eventually("all drop it", || self.all().all(|id| self.metric(id, "first_whole_height") > height));
+        receipt
+    }
+
+    #[track_caller]
+    fn gives_back(&self, id: u16, receipt: &Value) {
+        let path = format!("/v1/blocks/{}", receipt["block"]["header"]["height"]);
+        let block = || serde_json::from_str::<Value>(&self.get(id, &path)).unwrap_or_default();
+        eventually("the old block", || block()["transfers"][0] == receipt["transfer"]);
+    }
+}
+
+#[test]
+fn founders_are_told_to_stay_until_their_successors_hold_the_old_blocks() {
+    let mut chain = Chain::founded_forgetful(&[1, 1], 2);
+    let receipt = chain.pay_and_forget();
+    (2..4).for_each(|id| chain.enroll(id, &format!("v{id}")));
+    chain.propose("--admit 2.json=1 3.json=2 --remove v0 v1", 0..4);
+    chain.enact();
+    eventually("it has left", || chain.status(1)["membership"] == "retired");
+    chain.kill(1..2);
+    chain.start(1..2);
+    eventually("it knows that after a restart", || chain.status(1)["membership"] == "retired");
+    chain.explains(1, &["has left the committee", "Keep it running"]);
+
+    chain.init(2..4);
+    chain.start(2..4);
+    chain.votes_in(1, 2..4);
+    (0..2).for_each(|id| chain.switch_off_when_told(id));
+    (2..4).for_each(|id| chain.gives_back(id, &receipt));
+    chain.pay(2, "new.json");
+    chain.verifies(&["old.json", "new.json"]);
+}

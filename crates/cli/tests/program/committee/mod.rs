@@ -1,0 +1,7 @@
+//! Changes of committee among real processes, made with the commands that operators use.
+
+mod changes;
+mod faults;
+mod leavers;
+mod operators;
+mod refusals;

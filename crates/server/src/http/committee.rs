@@ -1,0 +1,83 @@
+//! Who the validators are, and how each is doing.
+
+use std::collections::BTreeMap;
+use std::time::{Duration, Instant};
+
+use axum::body::Bytes;
+use axum::extract::State;
+use axum::response::Response;
+use parking_lot::Mutex;
+use tidewater_api::{MemberStatus, Members, Validators};
+use tidewater_chain::{Epoch, EpochNumber};
+
+use super::{Shared, to_json};
+use crate::service::Service;
+
+/// How long one table of members is given to all who ask.
+const MEMBERS_LIFETIME: Duration = Duration::from_millis(500);
+
+/// The latest answers, which for a large committee take milliseconds to write.
+#[derive(Default)]
+pub(super) struct Written {
+    validators: Mutex<Option<(EpochNumber, Bytes)>>,
+    members: Mutex<Option<(Instant, Bytes)>>,
+}
+
+/// The present validators, their keys and their stake.
+#[utoipa::path(get, path = "/v1/validators", tag = "chain",
+    responses((status = 200, description = "The committee", body = Validators)))]
+pub(super) async fn validators(State(api): Shared) -> Response {
+    let epoch = present(&api.node);
+    let write = || (epoch.number, to_json(&Validators::from(epoch)));
+    api.document(&recall(&api.committee.validators, |&number| number == epoch.number, write)).await
+}
+
+/// What this node has seen of each member, and of those who are about to join.
+#[utoipa::path(get, path = "/v1/members", tag = "validator",
+    responses((status = 200, description = "The members", body = Members)))]
+pub(super) async fn members(State(api): Shared) -> Response {
+    let write = || (Instant::now(), to_json(&tabulate(&api.node)));
+    api.document(&recall(&api.committee.members, |at| at.elapsed() < MEMBERS_LIFETIME, write)).await
+}
+
+fn recall<T>(
+    kept: &Mutex<Option<(T, Bytes)>>,
+    holds: impl Fn(&T) -> bool,
+    write: impl FnOnce() -> (T, Bytes),
+) -> Bytes {
+    let mut kept = kept.lock();
+    kept.take_if(|(mark, _)| !holds(mark));
+    kept.get_or_insert_with(write).1.clone()
+}
+
+fn present(node: &Service) -> &Epoch {
+    node.chain.epoch_at_height(node.height() + 1)
+}
+
+fn tabulate(node: &Service) -> Members {
+    let (chain, now, mut seen) = (&node.chain, present(node), node.backend.seen());
+    let next = chain.epoch(u64::from(now.number) + 1);
+    // By key, for an index may have had another holder.
+    let mut evidence = BTreeMap::new();
+    for entry in node.evidence().iter().filter_map(|it| it.accused(chain)) {
+        *evidence.entry(entry.vote_key).or_default() += 1;
+    }
+    let mut rows = BTreeMap::new();
+    for Epoch { committee, .. } in [now].into_iter().chain(next) {
+        for (id, entry) in committee.entries() {
+            let member = committee.member(id).expect("an entry is a member's");
+            rows.entry((member, id)).or_insert_with(|| MemberStatus {
+                member,
+                id,
+                name: entry.name.clone(),
+                published_address: entry.address.clone(),
+                stake: now.committee.stake(id),
+                next_stake: next.map(|next| next.committee.stake(id)),
+                evidence: evidence.remove(&entry.vote_key).unwrap_or(0),
+                seen: seen.remove(&id).unwrap_or_default(),
+            });
+        }
+    }
+    let boundary_height = next.map(|next| next.first_height - 1);
+    Members { epoch: now.number, boundary_height, members: rows.into_values().collect() }
+}
