@@ -262,6 +262,7 @@ A page called *attacked* tells of an attempt to break a design, and is listed af
 - [1,200 validators, simulated](scale-simulated.md): forecasts at full size
 - [Real machines](scale-real-machines.md): up to 1,200 validators on 249 machines
 - [1,200 real validators, after the redesign](twelve-hundred.md): 41,000 a second of 48,000, and why
+- [1,200 real validators, on 0.2.0](twelve-hundred-on-0.2.0.md): without AVX-512, the leader's threads run out first, and then the processor
 
 ## The bugs
 

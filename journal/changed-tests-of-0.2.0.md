@@ -242,3 +242,10 @@ The model review refused this, for a test may be replaced only by one as strict.
 | change | reason |
 |---|---|
 | **Less strict:** `the_gauge_sees_a_new_loss_at_once_…` allows 400 ms, not 200, for a loss of half to read as light among 1,200. Its other limits, and all among 16, are the same | In 200 ms hardly more links show a gap than Byzantine peers hold, so [they could feign that](congestion-control.md#forged-gaps-and-stumbling-leaders). Three new tests of the gauge require that they cannot, that they hide no loss, and that a moment's loss is no congestion |
+
+## The fleet's scenarios (not yet reviewed)
+
+| change | reason |
+|---|---|
+| `fleet-steady` has ten million accounts and must reach 600 / 900 on 0.30 cores. `fleet-away` must reach 1,400, with no running leader skipped and all voting in 20 s | These are the targets of 0.2.0, and each is stricter |
+| The `fleet-*` scenarios no longer set `workers = 2`, so validators have the default | [Two were the limit,](twelve-hundred-on-0.2.0.md#what-ran-out) on machines with time to spare. Loads, faults and the machines are the same. Figures with four workers are reported apart from those with two |

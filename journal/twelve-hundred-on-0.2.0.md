@@ -10,3 +10,47 @@ These were written before any machine was rented. One machine runs at most 400 i
 4. Has the storm gone when a fifth returns, and when all restart?
 
 A rehearsal on a few machines first tries the scripts.
+
+## The rehearsal
+
+Fifty validators of `9bbb2ca6` ran on eleven machines of 8 cores with AVX-512, with two workers. Only three of the ten long distances were set, so its times are too kind. No promise broke.
+A validator took 0.14 cores at 1,000/s, 0.48 at 48,000/s, and 0.54 and 1,111 MB with ten million accounts. At 96,000/s the p99 was already 2,347 ms, and the waits were in front of the leader.
+
+## The first start
+
+240 machines of 8 cores held five validators each, and nine more offered the load. **None had AVX-512.** They were Zen 3 threads, on which a signature cost 10 to 15 µs, against about 3 in the rehearsal. We could not choose, and the targets were set on machines that had it.
+So questions 1 and 2 got no answer that compares. We found that these machines do not carry 48,000/s, dropped the runs with ten million accounts and with 96,000/s, and spent the time on lower loads and on a control.
+
+All runs had 200,000 accounts, seed 808, a relay cap of 120%, every distance of the profile, and `tcp_rto_min_us` at 20 ms. Each ran once, in this order, and [the summaries](../reports/1200-avx2) are kept. No answer was wrong.
+The start cost 690 core-hours, a third of that before the first validator ran.
+
+| run | workers | p50 / p99 ms | cores | what else |
+|---|---|---|---|---|
+| `fleet-peaks`: 1,000/s | 2 | 608 / 998 | 0.19 | |
+| then 48,000/s and 57,000/s | 2 | 3,691 / 17,359, then worse | 0.76 | **It carried 35,921 and 31,278 a second. 178,827 were unanswered, four leaders lost slots, and two outcomes took just over 2 s.** |
+| a fifth away at 48,000/s | 2 | | | stopped by us after a few seconds, once we had seen the row above |
+| steps of 12,000, 24,000 and 32,000/s | 2 | 588 / 870; 704 / 1,148; 848 / 1,998 | 0.33; 0.49; 0.65 | |
+| a fifth dies at 7 s and returns at 19 s, at 24,000/s | 2 | 826 / 1,319 | 0.54 | No running leader was skipped. The last voted after 23 s. Files were being copied to the machines in its first 9 s. |
+| `fleet-restart` | 2 | | 0.39 | A block closed 3.7 s after the start. 1,173 voted within 6 s, 24 more within 22 s, and three after 35 to 47 s. One leader later lost its window. |
+| the steps on 0.1.0 | 2 | 644 / 924; 754 / 1,198; 1,957 / 6,158 | 0.55; 0.92; 1.00 | It carried 24,982 of the 32,000, and skipped nobody. |
+| the steps, with an allocator that never returns memory | 2 | 620 / 883; 683 / 977; 846 / 2,368 | 0.32; 0.49; 0.59 | One leader lost its window. |
+| 19% tell the mix of lies, at 12,000/s | 2 | 641 / 1,022 | 0.32 | |
+| the steps | **4** | 637 / 928; 661 / 985; **699 / 1,042** | 0.32; 0.49; 0.62 | |
+
+The two runs of the steps with two workers show the noise: 170 ms of p99 at 24,000/s, and 370 at 32,000/s.
+
+### What ran out
+
+- **The leader's threads, first.** At 32,000/s the median machine was 57% busy, yet some leaders closed blocks of 3,800 to 7,400 where 12,800 had arrived. The next ones closed full blocks, and the backlog took seconds.
+  Our scenarios gave each validator two workers, by our own advice for shared machines. That advice dated from when more threads overran a machine's send queue. The default of four took 57 ms off the mean forwarding, and halved the p99.
+  **This is a gain of the set-up, and not of the code.** The scenarios now leave the default, and the advice is gone.
+- **Then the processor, half of it for signatures.** Of 0.49 cores over the steps, checking took 0.26, the core thread 0.06, receiving 0.05, sending 0.03 and the archive 0.03.
+- **An overloaded processor did not level off cleanly.** Blocks of 24,000 still went out after 26 s of overload, and took a second to reach half the validators. 0.1.0 kept its blocks under 15,000, though it was offered less above its limit.
+- **Bursts of loss throttled no block** in two runs of the steps. Seven were throttled in the one where a leader lost its window, and seven after the restart of all.
+- **The storm has gone.** With 0.1.0 and two patches at 36,000/s, a returning fifth was refused repair 3,067,277 times for 9,374 blocks. Now it was 33,998 times for 8,537, and no datagram counted as forged.
+  While the fifth was away, votes still bypassed their collectors 38,617 times, and relays went on sending to the dead.
+- **The three that took 35 to 47 s shared one slow machine.** They rebuilt every live block, at 2.6 MB/s, and fetched old ones at about 0.35 MB/s. That is the pacer's smallest window.
+
+### What we did wrong
+
+We queued the runs before we knew the processors, and so lost one. We also took the two workers for granted until the last run. The other runs would have been better with four.
