@@ -54,3 +54,8 @@ The two runs of the steps with two workers show the noise: 170 ms of p99 at 24,0
 ### What we did wrong
 
 We queued the runs before we knew the processors, and so lost one. We also took the two workers for granted until the last run. The other runs would have been better with four.
+
+### A wrong guess: the scheduler
+
+Twenty checking threads burst on eight cores, and a transfer crosses about thirty threads. We guessed that each hand-over waits out a checker's time slice. A test program passed a message through five threads, each of which worked for 0.2 ms, beside five busy ones on two cores.
+It took 2.5 ms with those at the usual priority, 1.4 to 1.6 at the lower one that checkers have, 1.1 to 1.3 with slices of 20 ms as well, and 1.4 to 1.5 under `SCHED_IDLE`. So at most 2 ms of a transfer's wait are left to win there, and we changed nothing.
