@@ -95,6 +95,21 @@ impl Chain {
         ))
     }
 
+    /// What the sender paid besides the amount, unless the receipt's epoch is not known.
+    fn fee_of(&self, receipt: &Receipt) -> Option<u64> {
+        receipt.verified.fee(&self.chain)
+    }
+
+    /// Reads `1250` as so many units, and `12.50 USD` by the currency of the known epochs.
+    fn parse_amount(&self, text: &str) -> PyResult<u64> {
+        chain::parse_amount(text, self.chain.currency()).map_err(invalid)
+    }
+
+    /// Such as `12.50 USD`, or `1250` if no known epoch names a currency.
+    fn format_amount(&self, units: u64) -> String {
+        self.chain.currency().map_or(units.to_string(), |currency| currency.format(units.into()))
+    }
+
     /// The id of the transfer that pays `payment`, whatever its signature.
     fn id_of(&self, payment: &Payment) -> String {
         chain::Domain::Transfer.hash(&self.chain.id(), &payment.0).to_string()

@@ -45,6 +45,11 @@ impl Connection {
         })
     }
 
+    fn fee(&self) -> Call {
+        let client = self.0.clone();
+        Call::new(async move { client.fee().await.map_err(failed) })
+    }
+
     fn expiry(&self) -> Call {
         let client = self.0.clone();
         Call::new(async move { client.expiry().await.map_err(failed) })

@@ -96,7 +96,7 @@ class Vectors(unittest.TestCase):
                     self.assertRaises(NotProven, self.chain.verify_balance, *given)
 
     def test_an_epochs_file_is_taken_whole_or_not_at_all(self):
-        hashes = [self.chain.id] + [epoch["hash"] for epoch in VECTORS["epochs"]]
+        hashes = [epoch["hash"] for epoch in VECTORS["epochs"]]
         for case in VECTORS["epoch_files"]:
             with self.subTest(case["name"]):
                 chain = Chain(GENESIS, trusted_id=self.chain.id, trusted_hash=case["input"].get("trusted"))
@@ -115,6 +115,16 @@ class Vectors(unittest.TestCase):
         self.chain.verify(receipt, not_before=height)
         self.assertRaises(NotProven, self.chain.verify, receipt, not_before=height + 1)
         self.assertRaises(NotProven, Chain(GENESIS, trusted_hash=VECTORS["epochs"][0]["hash"]).verify, receipt)
+
+    def test_amounts_with_a_currency(self):
+        case = VECTORS["genesis_settings"][0]
+        chain = Chain(json.dumps(VECTORS["genesis"] | {"protocol": 2, "settings": case["settings"]}))
+        self.assertEqual((chain.id, chain.format_amount(5)), (case["chain_id"], "0.05 USD"))
+        for case in VECTORS["amounts"]:
+            if case["units"]:
+                self.assertEqual(chain.parse_amount(case["text"]), int(case["units"]))
+            else:
+                self.assertRaises(Invalid, chain.parse_amount, case["text"])
 
     def test_bad_arguments_are_refused(self):
         self.assertEqual(payment(amount=2**64 - 1).amount, 2**64 - 1)

@@ -53,6 +53,10 @@ class Client:
         """The last height that `sign` would now give a transfer: about a minute ahead."""
         return await calls.start(self._connection.expiry())
 
+    async def fee(self) -> int:
+        """The most that a transfer which is signed now costs its sender, besides the amount."""
+        return await calls.start(self._connection.fee())
+
     async def sign(self, signer: Key | Signer, order: Order, *, expires: int | None = None) -> Transfer:
         """Signs, and sends nothing. To sign an order twice can pay it twice, whatever its reference."""
         payment = Payment(

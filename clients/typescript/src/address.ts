@@ -40,4 +40,5 @@ export const Address: Codec<Address> = {
     return address.toLowerCase();
   },
   bytes: keyOf,
+  decode: (input) => addressOf(input.take(32)),
 };

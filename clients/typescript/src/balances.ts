@@ -42,7 +42,7 @@ export class Balances {
     };
     const question = async (api: Api, endIn = (_: number) => {}) => {
       if (since === undefined) {
-        await this.tip.checkChain(api);
+        await epochs.onStatus(api, await api.request("/v1/status"));
         const claim = await read(api, address, Math.max(floor, await this.tip.barrier(api)));
         // A liar could otherwise name a height that no snapshot will reach.
         if (claim.height > this.tip.floor) await this.tip.proveAt(api, claim.height);

@@ -8,8 +8,9 @@ import { Committee, MAX_VALIDATORS } from "./committee.js";
 import { blsVerify, checkReceiver, edVerify, hash, POSSESSION_TAG } from "./crypto.js";
 import { ensure, type Check } from "./errors.js";
 import { Genesis, Hash, Header, Payment, Protocol, Transfer, UnprovenEntry } from "./formats.js";
-import type { BlockId, Entry, EpochChangeProof } from "./formats.js";
+import type { BlockId, Currency, Entry, EpochChangeProof, Receipt } from "./formats.js";
 import type { VoteKey } from "./keys.js";
+import { moneyAfter, type Money } from "./money.js";
 import { Amount, readSignature, senderOf, type Order, type RawSignature, type Signer } from "./signing.js";
 
 const SLOTS_PER_WINDOW = 4;
@@ -31,6 +32,7 @@ const KINDS = [
   "approval",
   "change",
   "suffix",
+  "issuer",
 ] as const;
 type Kind = (typeof KINDS)[number];
 
@@ -60,7 +62,16 @@ export interface Epoch {
   readonly firstHeight: number;
   readonly committee: Committee;
   readonly parameters: EpochParameters;
+  readonly money: Money;
   readonly proof?: EpochChangeProof;
+}
+
+function firstMoney({ protocol, parameters: { least_balance }, settings = [] }: Genesis): Money {
+  const names = ["protocol", "block_transfers", "least_balance", ...settings.flatMap(Object.keys)];
+  ensure(new Set(names).size === names.length, "BadGenesis", "it sets a parameter twice");
+  ensure(protocol > 1 || !settings.length, "BadGenesis", "settings need protocol 2");
+  ensure(!settings.some((it) => "issuer" in it && it.issuer.consent), "BadGenesis", "its issuer takes no consent");
+  return moneyAfter({ fee: "0", least_balance, former_issuers: [] }, settings, "BadGenesis");
 }
 
 export class Chain {
@@ -85,7 +96,9 @@ export class Chain {
     const seats = this.genesis.validators.map((it, index) => ({ ...it, member: index, index }));
     const committee = new Committee(this.id, seats, { member: seats.length, index: seats.length, freed: [] });
     const parameters = { protocol: this.genesis.protocol, block_transfers: limit };
-    this.#epochs = [{ number: 0, hash: this.id, firstHeight: 0, committee, parameters }];
+    this.#epochs = [
+      { number: 0, hash: this.id, firstHeight: 0, committee, parameters, money: firstMoney(this.genesis) },
+    ];
     this.totalStake = committee.totalStake;
     if (checkedId === undefined) this.#checkGenesis();
     else ensure(this.id === Hash.read(checkedId), "BadGenesis", `this is the genesis of another chain, ${this.id}`);
@@ -105,8 +118,11 @@ export class Chain {
     rule(allowed, "block_transfers must be from 250 to 100,000, or 24,000 in protocol 1");
     rule(parameters.start_ms < Date.UTC(10_000, 0), "start_ms must be before the year 10000");
     const [least, supply] = [BigInt(parameters.least_balance), BigInt(accounts.supply)];
-    const bounded = least > 0n && supply / least >= BigInt(accounts.count) && supply / least <= 2n ** 31n;
-    rule(bounded, "least_balance must be at least 1, and the supply divided by it from the number of accounts to 2^31");
+    const most = Math.min(Number(supply / least), this.moneyAt(0).max_accounts ?? Infinity);
+    rule(
+      most >= accounts.count && most <= 2 ** 31,
+      "least_balance must be at least 1, and the supply divided by it from the number of accounts to 2^31",
+    );
     const keys = validators.flatMap(({ entry }) => [entry.vote_key, entry.slice_key, entry.link_key]);
     rule(new Set(keys).size === keys.length, "a key appears twice");
     for (const [id, { entry }] of validators.entries()) {
@@ -124,6 +140,22 @@ export class Chain {
   /** The epoch of `slot`, or the latest if that is not known. */
   epochAt(slot: number): Epoch {
     return this.#epochs[epochOf(u64.read(slot))] ?? this.#epochs.at(-1)!;
+  }
+
+  /** The rules of money that the block at `height` obeys, as far as is known. */
+  moneyAt(height: number): Money {
+    return this.#epochs.filter(({ firstHeight }) => firstHeight <= u64.read(height)).at(-1)!.money;
+  }
+
+  /** What a unit is, if any known epoch says, for `parseAmount` and `formatAmount`. */
+  get currency(): Currency | undefined {
+    return this.#epochs.at(-1)!.money.currency;
+  }
+
+  /** What the sender of a checked receipt paid besides the amount, unless its epoch is not known. */
+  feeOf({ transfer, block }: Receipt): bigint | undefined {
+    const money = this.#epochs[epochOf(block.header.slot)]?.money;
+    return money && BigInt(money.issuer === transfer.payment.sender ? 0 : money.fee);
   }
 
   /** @internal The same chain, with no epoch change known. */

@@ -75,6 +75,7 @@ export const money: Codec<string> = {
     return json;
   },
   bytes: (value) => littleEndian(BigInt(value), 8),
+  decode: (input) => String(bytesToNumberLE(input.take(8))),
 };
 
 /** A `u64` that people choose, and may set to the highest. From 2^53 on it is kept as a decimal string. */

@@ -32,10 +32,12 @@ type EpochCheck =
   | "BlockLimit"
   | "Conflict"
   | "Expired"
+  | "FarExpiry"
   | "FewComing"
   | "FewPresent"
   | "Gap"
   | "Members"
+  | "Money"
   | "NewProtocol"
   | "OldProtocol"
   | "Rival"
@@ -72,6 +74,10 @@ export function attempt<T>(work: () => T): T | undefined {
 const REASONS = {
   insufficient_funds: "the sender lacks the funds",
   below_least_balance: "it would leave the sender or the receiver with less than the least balance",
+  too_many_accounts: "the chain has no room for another account",
+  above_max_supply: "it would mint beyond the most supply",
+  former_issuer: "a former issuer can neither pay nor be paid",
+  issuer_to_itself: "the issuer cannot pay itself",
   too_early: "its last height is too far ahead",
 };
 export type Reason = keyof typeof REASONS;

@@ -35,6 +35,45 @@ export const Protocol: Codec<1 | 2> = {
   bytes: () => new Uint8Array(),
 };
 
+const CODE_BYTES = 8;
+const CurrencyCode: Codec<string> = {
+  read(json) {
+    ensure(/^[A-Z][A-Z0-9]{2,7}$/.test(string.read(json)), "Malformed", "expected 3 to 8 capital letters and digits");
+    return json as string;
+  },
+  bytes: (code) => new TextEncoder().encode(code.padEnd(CODE_BYTES, "\0")),
+  decode: (input) => String.fromCharCode(...input.take(CODE_BYTES)).replace(/\0+$/, ""),
+};
+const Decimals: Codec<number> = {
+  ...u8,
+  read(json) {
+    ensure(u8.read(json) <= 18, "Malformed", "expected at most 18");
+    return json as number;
+  },
+};
+const Currency = closed({ code: CurrencyCode, decimals: Decimals });
+export type Currency = Value<typeof Currency>;
+
+const Parameter = choice({
+  protocol: u16,
+  block_transfers: u32,
+  fee: money,
+  fee_account: Address,
+  max_fee: money,
+  issuer: closed({ address: Address, consent: option(fixed(64)) }),
+  max_supply: money,
+  least_balance: money,
+  max_accounts: u32,
+  currency: Currency,
+});
+export type Parameter = Value<typeof Parameter>;
+
+/** With none, a genesis has no bytes for them. */
+const Settings: Codec<Parameter[] | undefined> = {
+  ...optional(list(Parameter)),
+  bytes: (settings) => (settings?.length ? list(Parameter).bytes(settings) : new Uint8Array()),
+};
+
 export const Genesis = closed({
   protocol: Protocol,
   name: string,
@@ -48,6 +87,7 @@ export const Genesis = closed({
   }),
   validators: list(Member),
   accounts: closed({ count: u64, supply: money, hash: Hash }),
+  settings: Settings,
 });
 export type Genesis = Value<typeof Genesis>;
 
@@ -110,7 +150,7 @@ const Change = choice({
   admit: Member,
   replace_keys: closed({ member: u32, entry: Entry }),
   set_stake: closed({ member: u32, stake: u64 }),
-  set: choice({ protocol: u16, block_transfers: u32 }),
+  set: Parameter,
 });
 
 export const Proposal = closed({ previous: Hash, expires: wideU64, changes: list(Change) });

@@ -9,6 +9,7 @@ export { Expired, Invalid, Problem, Unanswered, type Check, type Reason } from "
 export { verifyEvidence } from "./evidence.js";
 export { verifyExcerpt } from "./expiry.js";
 export type * from "./formats.js";
+export { formatAmount, parseAmount, type Money } from "./money.js";
 export type { Options } from "./options.js";
 export { referenceOf, referenceText } from "./reference.js";
 export type { Order, RawSignature, Signer } from "./signing.js";

@@ -1,10 +1,13 @@
 // What a proposal does to an epoch's committee and parameters, and whether it is approved.
 
+import { bytesToHex } from "@noble/hashes/utils.js";
+import { keyOf } from "./address.js";
 import type { Chain, Epoch, EpochParameters } from "./chain.js";
 import { Committee, indexesIn, MAX_VALIDATORS } from "./committee.js";
-import { hash } from "./crypto.js";
+import { edVerify, hash } from "./crypto.js";
 import { ensure } from "./errors.js";
 import { Hash, Proposal, type ApprovedProposal, type Entry } from "./formats.js";
+import { moneyAfter, type Money } from "./money.js";
 
 const MAX_PROPOSAL_BYTES = 128 << 10;
 
@@ -83,7 +86,16 @@ function parametersAfter({ changes }: Proposal, present: EpochParameters): Epoch
   ensure(protocol <= 2, "NewProtocol", `the proposal sets protocol version ${protocol}; upgrade this client`);
   ensure(protocol >= Math.max(2, present.protocol), "OldProtocol", "the protocol must be at least 2, and cannot fall");
   ensure(limit >= 250 && limit <= 100_000, "BlockLimit", "block_transfers must be from 250 to 100,000");
-  return coming;
+  return { protocol, block_transfers: limit };
+}
+
+function rulesAfter(chain: Chain, { previous, changes }: Proposal, present: Money): Money {
+  const settings = changes.flatMap((change) => ("set" in change ? change.set : []));
+  for (const { address, consent } of settings.flatMap((it) => ("issuer" in it ? it.issuer : []))) {
+    const message = chain.message("issuer", Hash.bytes(previous));
+    ensure(consent && edVerify(consent, message, bytesToHex(keyOf(address))), "Money", "the issuer has not consented");
+  }
+  return moneyAfter(present, settings, "Money");
 }
 
 /** What follows `epoch` if `proposal` ends it. The committee gets the new `id` only if a key or a stake changes. */
@@ -92,14 +104,19 @@ export function applyProposal(
   epoch: Epoch,
   proposal: Proposal,
   id: Hash,
-): Pick<Epoch, "committee" | "parameters"> {
+): Pick<Epoch, "committee" | "parameters" | "money"> {
   ensure(proposal.previous === epoch.hash, "WrongEpoch", `the proposal does not follow epoch ${epoch.number}`);
   const fits = proposal.changes.length > 0 && Proposal.bytes(proposal).length <= MAX_PROPOSAL_BYTES;
   ensure(fits, "Size", "a proposal must hold at least one change, and at most 131,072 bytes");
+  ensure(typeof proposal.expires === "number", "FarExpiry", "a proposal must expire below height 2^53");
   checkConflicts(proposal, epoch.committee);
   checkKeys(chain, epoch, entriesOf(proposal));
   const committee = committeeAfter(proposal, epoch.committee, id);
-  return { committee, parameters: parametersAfter(proposal, epoch.parameters) };
+  return {
+    committee,
+    parameters: parametersAfter(proposal, epoch.parameters),
+    money: rulesAfter(chain, proposal, epoch.money),
+  };
 }
 
 export function checkApprovals(chain: Chain, approved: ApprovedProposal, present: Committee, coming: Committee): void {

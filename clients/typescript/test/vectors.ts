@@ -12,6 +12,7 @@ import { growTree, leaf } from "../src/merkle.js";
 import { atOnce } from "../src/steps.js";
 import { epochSuite } from "./epochs.js";
 import { cases, equal, fails, type Suite } from "./expect.js";
+import { moneySuite } from "./money.js";
 import { blsKeyGen } from "./secrets.js";
 
 export function vectorSuite(vectors: any): Suite {
@@ -19,6 +20,7 @@ export function vectorSuite(vectors: any): Suite {
   const chain = new Chain(genesis);
   return {
     ...epochSuite(vectors),
+    ...moneySuite(vectors),
     keys() {
       const secret = (role: string) =>
         sha256(join([utf8ToBytes(`tidewater/key/${role}`), hexToBytes(keys.validator_seed)]));

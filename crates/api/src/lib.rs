@@ -6,6 +6,7 @@ mod barrier;
 mod block;
 mod epochs;
 mod members;
+mod money;
 mod problem;
 mod query;
 mod statement;
@@ -18,6 +19,7 @@ pub use barrier::{Barrier, BarrierQuery, MAX_BARRIER_HOPS, MAX_BARRIER_WAIT, Min
 pub use block::{BlockQuery, BlocksQuery, FinalBlock, FrameError, MAX_FRAME_BYTES, ProofQuery, abridge};
 pub use epochs::{EpochsPage, EpochsQuery};
 pub use members::{MemberStatus, Members, ProposalTaken, Seen};
+pub use money::{Amount, BusySender, MoneyStatus};
 pub use problem::{Code, Problem};
 pub use query::{Account, Event, EvidenceList, SlotStatus, ValidatorInfo, Validators};
 pub use statement::{

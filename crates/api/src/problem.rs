@@ -21,11 +21,19 @@ pub enum Code {
     ZeroAmount,
     /// The receiver's address has small order, so anyone could spend from it.
     UnsafeReceiver,
-    /// The sender cannot pay, as far as this validator has seen.
+    /// The sender cannot pay the amount and the fee, as far as this validator has seen.
     InsufficientFunds,
-    /// It would leave the sender or the receiver with some money but less than the genesis's `least_balance`, as far
+    /// It would leave the sender or the receiver with some money but less than the chain's `least_balance`, as far
     /// as this validator has seen.
     BelowLeastBalance,
+    /// It would open an account, and the chain has its `max_accounts`.
+    TooManyAccounts,
+    /// It would mint beyond the chain's `max_supply`.
+    AboveMaxSupply,
+    /// The sender or the receiver was the issuer once.
+    FormerIssuer,
+    /// The issuer is both the sender and the receiver.
+    IssuerToItself,
     /// The validator has too much to do.
     Busy,
     /// The validator has not yet caught up with the chain.
@@ -48,6 +56,16 @@ pub enum Code {
 }
 
 impl Code {
+    /// Those by which a node says that the ledger does not allow a transfer now. The first is the likeliest.
+    pub const DECLINES: [Self; 6] = [
+        Self::InsufficientFunds,
+        Self::BelowLeastBalance,
+        Self::TooManyAccounts,
+        Self::AboveMaxSupply,
+        Self::FormerIssuer,
+        Self::IssuerToItself,
+    ];
+
     /// The HTTP status that goes with it.
     pub fn status(self) -> u16 {
         self.facts().0
@@ -76,6 +94,10 @@ impl Code {
             }
             Self::InsufficientFunds => (422, "insufficient_funds", "The sender has too little money"),
             Self::BelowLeastBalance => (422, "below_least_balance", "An account would hold too little"),
+            Self::TooManyAccounts => (422, "too_many_accounts", "The chain has no room for another account"),
+            Self::AboveMaxSupply => (422, "above_max_supply", "The supply would pass its limit"),
+            Self::FormerIssuer => (422, "former_issuer", "A former issuer can neither pay nor be paid"),
+            Self::IssuerToItself => (422, "issuer_to_itself", "The issuer cannot pay itself"),
             Self::Busy => (429, "busy", "The validator is busy"),
             Self::CatchingUp => (503, "catching_up", "The validator is catching up"),
             Self::Banned => (503, "banned", "The validator is banned by its peers"),
@@ -103,12 +125,20 @@ impl Code {
             Self::ZeroAmount => "send at least 1",
             Self::UnsafeReceiver => "ask the receiver for the address of its own key",
             Self::InsufficientFunds => {
-                "fund the sender or send less; the transfer stays valid until it expires"
+                "fund the sender with the amount and any fee, or send less; the transfer stays valid until it expires"
             }
             Self::BelowLeastBalance => {
-                "leave the sender nothing or at least the genesis's `least_balance`, and send at least that much to \
+                "leave the sender nothing or at least the chain's `least_balance`, and send at least that much to \
                  an empty account; the transfer stays valid until it expires"
             }
+            Self::TooManyAccounts => {
+                "pay an account that holds money, or have `max_accounts` raised; the transfer stays valid until it expires"
+            }
+            Self::AboveMaxSupply => {
+                "mint less, or have `max_supply` raised; the transfer stays valid until it expires"
+            }
+            Self::FormerIssuer => "use the present issuer, which /v1/status names",
+            Self::IssuerToItself => "mint to another account",
             Self::ExpiryNeeded => {
                 "ask again with the transfer's last height as `?expires=`, or submit the transfer itself"
             }

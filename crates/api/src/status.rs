@@ -4,6 +4,8 @@ use serde::{Deserialize, Serialize};
 use tidewater_chain::{Hash, Vote};
 use utoipa::ToSchema;
 
+use crate::{BusySender, MoneyStatus};
+
 /// What a validator goes through after every start.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
 #[serde(rename_all = "snake_case")]
@@ -86,6 +88,12 @@ pub struct Status {
     /// The height of that epoch's last block, once a change is final.
     #[serde(default)]
     pub boundary_height: Option<u64>,
+    /// The supply, the fee, and the other rules of money.
+    #[serde(default)]
+    pub money: Option<MoneyStatus>,
+    /// Up to five accounts that have each sent a percent or more of the transfers in the last 64 blocks, the busiest first.
+    #[serde(default)]
+    pub busiest_senders: Vec<BusySender>,
     /// The highest slot that it knows to be final. It is ahead of `slot` while blocks are being fetched.
     pub finalized_slot: u64,
     /// The time since a block last became final here.

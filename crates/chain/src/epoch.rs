@@ -8,8 +8,8 @@ use serde::{Deserialize, Serialize};
 
 use crate::{
     ApprovedProposal, BlockId, BlockKind, Chain, Committee, Domain, Finality, FinalityProof, Genesis, Hash,
-    Header, Height, ProofError, ProposalError, SLOTS_PER_EPOCH, Slot, ValidatorId, Verifier, VoteKey,
-    epoch_of,
+    Header, Height, Money, MoneySchedule, ProofError, ProposalError, SLOTS_PER_EPOCH, Slot, ValidatorId,
+    Verifier, VoteKey, epoch_of,
 };
 
 /// Counts a chain's epochs, from 0.
@@ -40,6 +40,8 @@ pub struct Epoch {
     pub committee: Arc<Committee>,
     /// What its blocks obey.
     pub parameters: EpochParameters,
+    /// What their transfers obey.
+    pub money: Arc<Money>,
     /// The change that began it, and why that is final.
     pub proof: Option<Arc<EpochChangeProof>>,
     /// The largest block limit up to here.
@@ -222,6 +224,7 @@ pub enum EpochError {
 #[derive(Debug)]
 pub(crate) struct Epochs {
     known: boxcar::Vec<Epoch>,
+    money: MoneySchedule,
     /// Each vote key since the genesis's, with its first epoch and its validator. Its lock also orders the writers.
     added_keys: Mutex<AddedKeys>,
 }
@@ -229,7 +232,7 @@ pub(crate) struct Epochs {
 type AddedKeys = HashMap<VoteKey, (EpochNumber, ValidatorId)>;
 
 impl Epochs {
-    pub(crate) fn new(genesis: &Genesis, chain_id: Hash) -> Self {
+    pub(crate) fn new(genesis: &Genesis, chain_id: Hash, money: Money) -> Self {
         let (protocol, block_transfers) = (genesis.protocol, genesis.parameters.block_transfers);
         Self::from_first(Epoch {
             number: 0,
@@ -237,13 +240,18 @@ impl Epochs {
             first_height: 0,
             committee: Arc::new(Committee::of_genesis(chain_id, &genesis.validators)),
             parameters: EpochParameters { protocol, block_transfers },
+            money: Arc::new(money),
             proof: None,
             largest_limit: block_transfers,
         })
     }
 
     pub(crate) fn from_first(first: Epoch) -> Self {
-        Self { known: boxcar::vec![first], added_keys: Mutex::default() }
+        Self {
+            money: MoneySchedule::new(first.money.clone()),
+            known: boxcar::vec![first],
+            added_keys: Mutex::default(),
+        }
     }
 
     fn added_keys(&self) -> MutexGuard<'_, AddedKeys> {
@@ -284,6 +292,21 @@ impl Chain {
     pub fn epoch_at_height(&self, height: Height) -> &Epoch {
         let earlier = (0..=self.latest_epoch().number).rev().filter_map(|number| self.epoch(number.into()));
         earlier.into_iter().find(|epoch| epoch.first_height <= height).expect("the first begins at height 0")
+    }
+
+    /// The rules of money that the block at `height` obeys, as far as is known.
+    pub fn money_at(&self, height: Height) -> &Money {
+        self.epochs.money.at(height)
+    }
+
+    /// The same for every height, for one who cannot borrow the chain.
+    pub fn money_schedule(&self) -> MoneySchedule {
+        self.epochs.money.clone()
+    }
+
+    /// What a unit is, if any known epoch says. No later one can say otherwise.
+    pub fn currency(&self) -> Option<crate::Currency> {
+        self.latest_epoch().money.currency
     }
 
     /// Whether the epoch of `slot` is known.
@@ -389,6 +412,7 @@ impl Chain {
                 Arc::new(preview.coming.with_id(hash))
             },
             parameters: preview.parameters,
+            money: Arc::new(preview.money),
             largest_limit: before.largest_limit.max(preview.parameters.block_transfers),
             proof: Some(Arc::new(proof)),
         })
@@ -408,6 +432,7 @@ impl Chain {
             let id = epoch.committee.validator_with(&entry.vote_key).expect("each entry is a member's");
             added_keys.insert(entry.vote_key, (epoch.number, id));
         }
+        self.epochs.money.push(epoch.first_height, epoch.money.clone());
         self.epochs.known.push(epoch);
         Ok(true)
     }

@@ -14,8 +14,8 @@ use crate::epoch::Epochs;
 use crate::keys::{POSSESSION_SUITE, parse_point};
 use crate::{
     Address, BlockId, BlockTime, Committee, DEFAULT_BLOCK_LIMIT, Domain, Hash, Header, Height,
-    LATEST_TIME_MS, LinkKey, MAX_BLOCK_LIMIT, MAX_VALIDATORS, MIN_BLOCK_LIMIT, SliceKey, Slot, Stake,
-    TimeRule, Timeline, UnixMs, ValidatorId, ValidatorKeys, VoteKey, VoteSignature,
+    LATEST_TIME_MS, LinkKey, MAX_BLOCK_LIMIT, MAX_VALIDATORS, MIN_BLOCK_LIMIT, Money, MoneyError, Parameter,
+    SliceKey, Slot, Stake, TimeRule, Timeline, UnixMs, ValidatorId, ValidatorKeys, VoteKey, VoteSignature,
 };
 
 /// The version of the chain's rules and formats that a new chain gets. Links have versions of their own.
@@ -56,6 +56,14 @@ pub struct Genesis {
     pub validators: Vec<Member>,
     /// Commits to the opening balances, which are in a file of their own that only validators need.
     pub accounts: Accounts,
+    /// The rules of money that it sets. With none, it has no bytes for them.
+    #[borsh(serialize_with = "write_unless_empty")]
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub settings: Vec<Parameter>,
+}
+
+fn write_unless_empty(settings: &[Parameter], writer: &mut impl std::io::Write) -> std::io::Result<()> {
+    if settings.is_empty() { Ok(()) } else { borsh::to_writer(writer, settings) }
 }
 
 fn first_protocol() -> u16 {
@@ -75,7 +83,7 @@ pub struct Parameters {
     // journal/slices.md.
     /// No relay carries more than this percentage of an equal share of the pieces. `None` follows stake alone.
     pub relay_cap_percent: Option<u32>,
-    /// An account holds nothing, or at least this much. So there are never more accounts than the supply divided by it.
+    /// An account holds nothing, or at least this much. Without `max_accounts`, the supply divided by it bounds the accounts.
     #[serde(with = "crate::decimal")]
     #[cfg_attr(feature = "openapi", schema(value_type = String, pattern = "^[1-9][0-9]{0,19}$"))]
     pub least_balance: u64,
@@ -194,7 +202,7 @@ impl Allocation {
 pub struct Accounts {
     /// How many there are.
     pub count: u64,
-    /// Their sum, which no transfer changes. As it fits a `u64`, no balance can overflow.
+    /// Their sum, which only an issuer changes.
     #[serde(with = "crate::decimal")]
     #[cfg_attr(feature = "openapi", schema(value_type = String, pattern = "^(0|[1-9][0-9]{0,19})$"))]
     pub supply: u64,
@@ -256,9 +264,12 @@ pub enum GenesisError {
     Start,
     /// The least balance does not bound the accounts, or the opening balances cannot all reach it.
     #[error(
-        "least_balance must be at least 1, and the supply divided by it from the number of accounts to 2^31"
+        "least_balance must be at least 1, and the supply divided by it from the number of accounts to 2^31, unless max_accounts is set and holds them all"
     )]
     LeastBalance,
+    /// The settings do not hold together.
+    #[error(transparent)]
+    Money(#[from] MoneyError),
     /// Two validators share a key.
     #[error("validator {0:?} shares a key with another; each must make its own keys")]
     SharedKey(String),
@@ -292,9 +303,8 @@ impl Genesis {
         Domain::Genesis.hash(&version, self)
     }
 
-    /// How many accounts can hold money at once, or `None` if the least balance is zero.
-    pub fn most_accounts(&self) -> Option<u64> {
-        self.accounts.supply.checked_div(self.parameters.least_balance)
+    fn money(&self) -> Result<Money, MoneyError> {
+        Money::of_genesis(self.protocol, self.parameters.least_balance, &self.settings)
     }
 
     fn check_shape(&self) -> Result<(), GenesisError> {
@@ -324,7 +334,9 @@ impl Genesis {
         if start_ms > LATEST_TIME_MS {
             return Err(GenesisError::Start);
         }
-        if !self.most_accounts().is_some_and(|most| (self.accounts.count..=MAX_ACCOUNTS).contains(&most)) {
+        let cap = self.money()?.max_accounts.map_or(u64::MAX, u64::from);
+        let fundable = self.accounts.supply.checked_div(self.parameters.least_balance);
+        if !fundable.is_some_and(|most| (self.accounts.count..=MAX_ACCOUNTS).contains(&most.min(cap))) {
             return Err(GenesisError::LeastBalance);
         }
         let mut keys = HashSet::<&[u8]>::new();
@@ -365,7 +377,12 @@ impl Chain {
     pub fn reopen(genesis: Genesis) -> Result<Self, GenesisError> {
         genesis.check_shape()?;
         let id = genesis.chain_id();
-        Ok(Self { epochs: Epochs::new(&genesis, id), genesis, id, timeline: Timeline::default() })
+        Ok(Self {
+            epochs: Epochs::new(&genesis, id, genesis.money()?),
+            genesis,
+            id,
+            timeline: Timeline::default(),
+        })
     }
 
     /// The same chain, as one who knows only its genesis has it.

@@ -52,8 +52,11 @@ impl AccountKey {
 
     /// Signs `payment`, whose sender should be this account.
     pub fn sign(&self, chain_id: &Hash, payment: Payment) -> Transfer {
-        let signature = Signature(self.0.sign(&Domain::Transfer.message(chain_id, &payment)));
-        Transfer { payment, signature }
+        Transfer { payment, signature: self.sign_message(&Domain::Transfer.message(chain_id, &payment)) }
+    }
+
+    pub(crate) fn sign_message(&self, message: &[u8]) -> Signature {
+        Signature(self.0.sign(message))
     }
 }
 

@@ -9,8 +9,8 @@ use serde::{Deserialize, Serialize};
 use crate::committee::{Holder, Place};
 use crate::{
     Aggregate, Chain, Committee, Domain, Entry, Epoch, EpochParameters, Hash, Height, MAX_BLOCK_LIMIT,
-    MAX_VALIDATORS, MIN_BLOCK_LIMIT, Member, MemberNumber, PROTOCOL, Signers, ValidatorKeys, Verifier,
-    VoteKey, VoteSignature, quorum,
+    MAX_VALIDATORS, MIN_BLOCK_LIMIT, Member, MemberNumber, Money, MoneyError, PROTOCOL, Parameter, Signers,
+    ValidatorKeys, Verifier, VoteKey, VoteSignature, quorum,
 };
 
 /// The most bytes of a [`Proposal`]: about 400 new sets of keys.
@@ -53,17 +53,6 @@ pub enum Change {
     },
     /// A parameter gets another value.
     Set(Parameter),
-}
-
-/// A parameter that a proposal can set. Later protocols add to the end of this list.
-#[derive(Debug, Clone, Copy, PartialEq, Eq, BorshSerialize, BorshDeserialize, Serialize, Deserialize)]
-#[serde(rename_all = "snake_case")]
-#[cfg_attr(feature = "openapi", derive(utoipa::ToSchema))]
-pub enum Parameter {
-    /// The version of the rules. It never falls, and only a chain's first epoch may have version 1.
-    Protocol(u16),
-    /// The most transfers that a block may hold.
-    BlockTransfers(u32),
 }
 
 /// Why a proposal cannot take effect.
@@ -117,6 +106,9 @@ pub enum ProposalError {
     /// The block limit would be out of range.
     #[error("block_transfers must be from {MIN_BLOCK_LIMIT} to {MAX_BLOCK_LIMIT}, and is {0}")]
     BlockLimit(u32),
+    /// The rules of money would not hold together.
+    #[error(transparent)]
+    Money(#[from] MoneyError),
     /// Under 60% of the present stake has approved it.
     #[error("a proposal needs the approval of 60% of the present stake")]
     FewPresent,
@@ -137,6 +129,8 @@ pub struct Preview {
     pub coming: Committee,
     /// The parameters then.
     pub parameters: EpochParameters,
+    /// The rules of money then.
+    pub money: Money,
 }
 
 impl Preview {
@@ -166,6 +160,13 @@ impl Proposal {
         })
     }
 
+    /// The parameters that it sets.
+    pub fn settings(&self) -> impl Iterator<Item = Parameter> {
+        self.changes
+            .iter()
+            .filter_map(|change| if let Change::Set(parameter) = change { Some(*parameter) } else { None })
+    }
+
     /// Checks that it could end the latest epoch of `chain`, with every proof of possession. Call this before approving: voters
     /// rely on those who approve for the proofs.
     pub fn preview(&self, chain: &Chain) -> Result<Preview, ProposalError> {
@@ -190,7 +191,8 @@ impl Proposal {
         self.check_keys(chain, epoch)?;
         let coming = self.committee_after(chain.id(), &epoch.committee)?;
         let parameters = self.parameters_after(epoch.parameters)?;
-        Ok(Preview { present: epoch.committee.clone(), coming, parameters })
+        let money = epoch.money.after(&chain.id(), &self.previous, &Vec::from_iter(self.settings()))?;
+        Ok(Preview { present: epoch.committee.clone(), coming, parameters, money })
     }
 
     fn check_conflicts(&self, present: &Committee) -> Result<(), ProposalError> {

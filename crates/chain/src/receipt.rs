@@ -163,6 +163,16 @@ impl Receipt {
         verifier.chain().check_inclusion(&self.block.header, &self.transfer, self.index, &self.path)?;
         self.block.verify(verifier).map(drop)
     }
+
+    /// What the sender of a checked receipt paid besides the amount. `None` if `chain` does not know its epoch.
+    pub fn fee(&self, chain: &Chain) -> Option<u64> {
+        Some(
+            chain
+                .epoch(crate::epoch_of(self.block.header.slot))?
+                .money
+                .fee_from(&self.transfer.payment.sender),
+        )
+    }
 }
 
 impl Chain {

@@ -32,6 +32,7 @@ impl TestChain {
         let member = |(id, &stake): (ValidatorId, &Stake)| Member { stake, entry: entry(id) };
         let genesis = Genesis {
             protocol: 1,
+            settings: Vec::new(),
             name: "test".to_owned(),
             parameters: Parameters::default(),
             validators: (0..).zip(stakes).map(member).collect(),

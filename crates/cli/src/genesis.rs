@@ -6,17 +6,17 @@ use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result, bail, ensure};
 use serde_json::json;
-use tidewater_chain::{Accounts, Allocation, Chain, Committee, Genesis, Member, Parameters, Stake, UnixMs};
+use tidewater_chain::{
+    Accounts, Allocation, Chain, Committee, Genesis, Member, Parameter, Parameters, Stake, UnixMs,
+};
 
 use crate::dates::Start;
+use crate::money::{DEFAULT_MAX_ACCOUNTS, FirstRules, shown};
 use crate::output::{Output, spinner};
 use crate::{files, keys, table};
 
 pub(crate) const GENESIS_FILE: &str = "genesis.json";
 pub(crate) const ACCOUNTS_FILE: &str = "accounts.bin";
-
-/// The default least balance leaves room for this many accounts, which take about 3 GB of a validator's memory.
-const DEFAULT_MOST_ACCOUNTS: u64 = 1 << 26;
 
 /// Assemble genesis.json and accounts.bin from published entries, stakes and opening balances
 ///
@@ -34,16 +34,16 @@ pub(crate) struct Assemble {
     name: String,
     /// The opening balances: a CSV file with a row of ADDRESS,AMOUNT for each account, or with a header
     /// that names those two columns. `# ` begins a comment
-    #[arg(long, value_name = "FILE")]
-    balances: PathBuf,
+    #[arg(long, value_name = "FILE", required_unless_present = "issuer")]
+    balances: Option<PathBuf>,
     /// The time from one block to the next
     #[arg(long, value_name = "MS", default_value_t = Parameters::default().slot_ms)]
     slot_ms: u32,
     /// Cap what any validator relays at this percentage of an equal share
     #[arg(long, value_name = "PERCENT")]
     relay_cap_percent: Option<u32>,
-    /// The least that an account may hold, short of nothing. There can be as many accounts as the supply divided by
-    /// this, and each takes about 50 bytes of memory [default: what allows 67 million]
+    /// The least that an account may hold, short of nothing. The lower it is, the less it costs to fill the chain with
+    /// accounts [default: the supply divided by 67 million, or 1 with --issuer or --max-accounts]
     #[arg(long, value_name = "AMOUNT")]
     least_balance: Option<u64>,
     /// For how many blocks a transfer can be valid. Validators remember that many blocks' transfers
@@ -54,6 +54,8 @@ pub(crate) struct Assemble {
     block_transfers: u32,
     #[command(flatten)]
     start: Start,
+    #[command(flatten)]
+    money: FirstRules,
     /// The folder to write to
     #[arg(long, value_name = "DIR", default_value = ".")]
     out: PathBuf,
@@ -63,8 +65,18 @@ impl Assemble {
     pub(crate) fn run(self, out: Output) -> Result<()> {
         let (members, made_ms): (Vec<_>, Vec<_>) = read_members(&self.validators)?.into_iter().unzip();
         let start_ms = self.start.start_ms(made_ms.into_iter())?;
-        let allocations = read_balances(&self.balances)?;
-        let least_balance = choose_least_balance(self.least_balance, &allocations)?;
+        let currency = self.money.rules.currency()?;
+        let allocations =
+            self.balances.as_ref().map_or(Ok(Vec::new()), |path| read_balances(path, currency))?;
+        ensure!(
+            allocations.iter().all(|it| Some(it.address) != self.money.issuer),
+            "the issuer has an opening balance, which it could never spend; remove its line"
+        );
+        let is_capped = self.money.issuer.is_some() || self.money.rules.max_accounts.is_some();
+        let (least_balance, fundable) =
+            choose_least_balance(self.least_balance.or(is_capped.then_some(1)), &allocations)?;
+        let settings =
+            self.money.settings(self.start.protocol > 1 && fundable > DEFAULT_MAX_ACCOUNTS.into())?;
         let Self { slot_ms, relay_cap_percent, replay_window, block_transfers, .. } = self;
         let parameters = Parameters {
             slot_ms,
@@ -76,7 +88,8 @@ impl Assemble {
         };
         let path = self.out.join(GENESIS_FILE);
         fs::create_dir_all(&self.out).with_context(|| format!("cannot create {}", self.out.display()))?;
-        let chain = write(&path, self.start.protocol, self.name, parameters, members, &allocations)?;
+        let chain =
+            write(&path, self.start.protocol, self.name, (parameters, settings), members, &allocations)?;
 
         let (id, Genesis { validators, accounts, .. }) = (chain.id(), chain.genesis());
         let words = format!(
@@ -87,23 +100,24 @@ impl Assemble {
             path.with_file_name(ACCOUNTS_FILE).display(),
             counted(validators.len() as u64, "validator"),
             counted(accounts.count, "account"),
-            accounts.supply,
-            counted(chain.genesis().most_accounts().unwrap_or_default(), "account"),
+            shown(accounts.supply, currency),
+            counted(chain.money_at(0).max_accounts.map_or(fundable, u64::from), "account"),
             warn_of_large_stake(chain.genesis_committee()).map(|line| line + "\n").unwrap_or_default()
         );
         out.show(&words, &json!({ "chain_id": id, "validators": validators.len(), "accounts": accounts, "parameters": parameters }))
     }
 }
 
-fn choose_least_balance(given: Option<u64>, allocations: &[Allocation]) -> Result<u64> {
+/// The least balance, and how many accounts the opening supply could then fill.
+fn choose_least_balance(given: Option<u64>, allocations: &[Allocation]) -> Result<(u64, u64)> {
     let supply = Accounts::of(allocations.iter().copied())?.supply;
-    let least = given.unwrap_or(supply.div_ceil(DEFAULT_MOST_ACCOUNTS));
+    let least = given.unwrap_or(supply.div_ceil(DEFAULT_MAX_ACCOUNTS.into()));
     if let Some(Allocation { address, balance }) = allocations.iter().find(|it| it.balance < least) {
         bail!(
             "{address} would open with {balance}, below the least balance of {least}; give it more, or lower --least-balance"
         );
     }
-    Ok(least)
+    Ok((least, supply / least.max(1)))
 }
 
 pub(crate) fn counted(count: u64, noun: &str) -> String {
@@ -124,14 +138,14 @@ pub(crate) fn write(
     path: &Path,
     protocol: u16,
     name: String,
-    parameters: Parameters,
+    (parameters, settings): (Parameters, Vec<Parameter>),
     validators: Vec<Member>,
     allocations: &[Allocation],
 ) -> Result<Chain> {
     ensure!(!path.exists(), "{} exists already; choose another folder", path.display());
     let _spinner = spinner("Checking and writing the genesis");
     let accounts = Accounts::of(allocations.iter().copied())?;
-    let chain = Chain::new(Genesis { protocol, name, parameters, validators, accounts })?;
+    let chain = Chain::new(Genesis { protocol, name, parameters, validators, accounts, settings })?;
     let mut bytes = Vec::new();
     allocations.iter().try_for_each(|allocation| borsh::to_writer(&mut bytes, allocation))?;
     files::create(&path.with_file_name(ACCOUNTS_FILE), &bytes)?;
@@ -162,8 +176,8 @@ fn read_members(files: &[(PathBuf, Stake)]) -> Result<Vec<(Member, Option<UnixMs
 }
 
 /// The opening balances, by address.
-fn read_balances(path: &Path) -> Result<Vec<Allocation>> {
-    let (name, mut rows) = (path.display(), table::read(path, table::Kind::Balances)?);
+fn read_balances(path: &Path, currency: Option<tidewater_chain::Currency>) -> Result<Vec<Allocation>> {
+    let (name, mut rows) = (path.display(), table::read(path, table::Kind::Balances, currency)?);
     rows.sort_unstable_by_key(|row| (row.address, row.line));
     if let Some([one, other]) = rows.windows(2).find(|pair| pair[0].address == pair[1].address) {
         bail!(
@@ -173,7 +187,6 @@ fn read_balances(path: &Path) -> Result<Vec<Allocation>> {
             other.line
         );
     }
-    // There is no way to mint money later.
     ensure!(!rows.is_empty(), "{name} lists no account; add a line of ADDRESS,AMOUNT");
     Ok(rows.into_iter().map(|row| Allocation { address: row.address, balance: row.amount.get() }).collect())
 }

@@ -14,6 +14,7 @@ mod follow;
 mod genesis;
 mod keys;
 mod members;
+mod money;
 mod output;
 mod payout;
 mod proposal;
@@ -104,6 +105,7 @@ enum Command {
     Follow(follow::Follow),
     Status(status::ShowStatus),
     Validators(members::ListMembers),
+    Consent(proposal::Consent),
     Propose(proposal::Propose),
     Approve(proposal::Approve),
     Enact(proposal::Enact),
@@ -156,6 +158,7 @@ impl Command {
             Self::Follow(command) => command.run(out),
             Self::Status(command) => return block_on(command.run(out)),
             Self::Validators(command) => block_on(command.run(out)),
+            Self::Consent(command) => block_on(command.run()),
             Self::Propose(command) => block_on(command.run(out)),
             Self::Approve(command) => block_on(command.run(out)),
             Self::Enact(command) => block_on(command.run(out)),

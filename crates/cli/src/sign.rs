@@ -10,7 +10,9 @@ use tidewater_client::{attach, message_to_sign, parse_reference};
 
 use crate::files::{self, GenesisFile};
 use crate::keys;
+use crate::money::TypedAmount;
 use crate::output::print;
+use crate::trust::Trust;
 
 /// Who is paid, and how much.
 #[derive(clap::Args)]
@@ -18,9 +20,9 @@ pub(crate) struct Order {
     /// The receiver, which begins with tide1
     #[arg(long, value_name = "ADDRESS", value_parser = keys::parse_receiver)]
     pub(crate) to: Address,
-    /// How much, in the smallest unit
-    #[arg(long, value_parser = parse_amount)]
-    pub(crate) amount: NonZeroU64,
+    /// How much: a whole number of the smallest unit, or a sum with the chain's currency, such as "12.50 USD"
+    #[arg(long, required = true)]
+    pub(crate) amount: Option<TypedAmount>,
     /// Your own label: text of up to 16 bytes, a UUID, or 32 hex digits. It does not prevent a second payment [default: random]
     #[arg(long, value_name = "TEXT", value_parser = parse_reference)]
     reference: Option<Reference>,
@@ -31,10 +33,6 @@ impl Order {
     pub(crate) fn reference(&self) -> Reference {
         self.reference.unwrap_or_else(|| Reference(rand::random()))
     }
-}
-
-fn parse_amount(text: &str) -> Result<NonZeroU64> {
-    text.parse().context("expected a whole number from 1 to 2^64 - 1")
 }
 
 /// Sign a transfer offline, and print it as JSON, for curl or for `tidewater submit`
@@ -70,15 +68,19 @@ pub(crate) struct Sign {
     expires: NonZeroU64,
     #[command(flatten)]
     genesis: GenesisFile,
+    #[command(flatten)]
+    trust: Trust,
 }
 
 impl Sign {
     pub(crate) fn run(self) -> Result<()> {
-        let chain_id = files::read_chain(&self.genesis.path)?.id();
+        let chain = self.trust.offline(&self.genesis)?;
+        let (chain_id, amount) =
+            (chain.id(), self.order.amount.as_ref().expect("it is required").units(chain.currency())?);
         let payment_by = |sender| Payment {
             sender,
             receiver: self.order.to,
-            amount: self.order.amount.get(),
+            amount,
             reference: self.order.reference(),
             expires: self.expires.get(),
         };

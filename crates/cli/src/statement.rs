@@ -5,14 +5,15 @@ use std::num::NonZeroUsize;
 use anyhow::{Context, Result, anyhow, ensure};
 use serde_json::json;
 use tidewater_api::Position;
-use tidewater_chain::{Address, BlockTime, Height, Payment, Receipt, Reference, Transfer, UnixMs};
+use tidewater_chain::{Address, BlockTime, Height, Money, Payment, Receipt, Reference, Transfer, UnixMs};
 use tidewater_client::{Client, Error, Fault, parse_reference, reference_text};
 
 use crate::connection::Connection;
 use crate::output::{self, Output, spinner};
 use crate::{dates, table};
 
-const COLUMNS: &str = "height,index,time,id,counterparty,amount,balance,reference,earliest_time,latest_time";
+const COLUMNS: &str =
+    "height,index,time,id,counterparty,amount,balance,reference,earliest_time,latest_time,fee";
 /// `--newest` reads so many blocks first, and then ever more at a time until a step has so many rows.
 const FIRST_STEP_BLOCKS: Height = 4;
 const ROWS_PER_STEP: usize = 4096;
@@ -131,7 +132,7 @@ impl ListTransfers {
             (receipts, from) = client.statement_through(&self.address, from, through).await?;
             for receipt in receipts {
                 let (payment, time) = (receipt.transfer.payment, receipt.block.header.time);
-                change += self.change(&payment);
+                change += self.change(client.chain().money_at(receipt.block.header.height), &payment);
                 match (self.is_listed(&receipt), out.json, self.newest) {
                     (false, ..) => {}
                     (true, true, None) => out.show("", &json!(receipt))?,
@@ -157,7 +158,20 @@ impl ListTransfers {
     }
 
     /// What `payment` does to the account's balance.
-    fn change(&self, payment: &Payment) -> i128 {
+    fn change(&self, money: &Money, payment: &Payment) -> i128 {
+        if money.is_issuer(&self.address) {
+            0
+        } else {
+            self.amount(payment) - i128::from(self.fee(money, payment))
+        }
+    }
+
+    fn fee(&self, money: &Money, payment: &Payment) -> u64 {
+        if payment.sender == self.address { money.fee_from(&self.address) } else { 0 }
+    }
+
+    /// What the account receives, less what it sends.
+    fn amount(&self, payment: &Payment) -> i128 {
         let share = |party| if party == self.address { i128::from(payment.amount) } else { 0 };
         share(payment.receiver) - share(payment.sender)
     }
@@ -167,21 +181,27 @@ impl ListTransfers {
             Row::Receipt(json) => return Ok(json),
             Row::Entry { position, time, transfer, change } => (position, time, transfer, opening + change),
         };
+        // No transfer shows a fee account's income.
+        let earns_fees = client.chain().epochs().any(|it| it.money.fee_account == Some(self.address));
+        let fee = self.fee(client.chain().money_at(position.height), &transfer.payment);
         ensure!(
-            opening >= 0 && balance >= 0,
+            earns_fees || opening >= 0 && balance >= 0,
             "the balance and the transfers do not add up, so a follower has left one out or lied; ask another"
         );
         let Payment { sender, receiver, amount, reference, .. } = transfer.payment;
         let (id, date) = (transfer.id(&client.chain().id()), dates::date(time.unix_ms));
         if !self.csv {
+            let amount = crate::money::shown(amount, client.chain().currency());
             let movement = match (sender == self.address, receiver == self.address) {
                 (true, true) => format!("{amount} to itself"),
                 (true, false) => format!("-{amount} to {receiver}"),
                 (false, _) => format!("+{amount} from {sender}"),
             };
+            let fee = if fee > 0 { format!("  fee {fee}") } else { String::new() };
+            let balance = if earns_fees { String::new() } else { format!("  balance {balance}") };
             let (reference, doubt) = (reference_text(&reference), dates::doubt(&time));
             return Ok(format!(
-                "{position}  {date}  {movement}  balance {balance}  id {id}  for {reference}{doubt}"
+                "{position}  {date}  {movement}{fee}{balance}  id {id}  for {reference}{doubt}"
             ));
         }
         let (earliest, latest) = time.bounds().into_inner();
@@ -193,11 +213,12 @@ impl ListTransfers {
             date,
             id.to_string(),
             (if sender == self.address { receiver } else { sender }).to_string(),
-            self.change(&transfer.payment).to_string(),
-            balance.to_string(),
+            self.amount(&transfer.payment).to_string(),
+            if earns_fees { String::new() } else { balance.to_string() },
             table::reference_cell(&reference),
             dates::date(earliest),
             dates::date(latest),
+            fee.to_string(),
         ])?;
         Ok(String::from_utf8(row.into_inner()?)?.trim_end().to_owned())
     }

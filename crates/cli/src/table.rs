@@ -11,7 +11,7 @@ use std::path::Path;
 use anyhow::{Context, Result, anyhow, ensure};
 use csv::StringRecord;
 use rayon::prelude::*;
-use tidewater_chain::{Address, Reference};
+use tidewater_chain::{Address, Currency, Reference};
 use tidewater_client::{parse_reference, reference_text};
 use tidewater_node::files::line_breaks;
 
@@ -44,9 +44,9 @@ pub(crate) enum Kind {
 }
 
 /// The rows of a CSV file, in its order.
-pub(crate) fn read(path: &Path, kind: Kind) -> Result<Vec<Row>> {
+pub(crate) fn read(path: &Path, kind: Kind, currency: Option<Currency>) -> Result<Vec<Row>> {
     let spinner = spinner("Reading the table");
-    let rows = parse(&files::read_text(path)?, kind);
+    let rows = parse(&files::read_text(path)?, kind, currency);
     drop(spinner);
     rows.and_then(check_receivers).map_err(|error| anyhow!("{}, {error:#}", path.display()))
 }
@@ -61,12 +61,12 @@ fn check_receivers(rows: Vec<Row>) -> Result<Vec<Row>> {
     first_fault.map_or(Ok(rows), Err)
 }
 
-fn parse(text: &str, kind: Kind) -> Result<Vec<Row>> {
+fn parse(text: &str, kind: Kind, currency: Option<Currency>) -> Result<Vec<Row>> {
     let delimiter = delimiter(text);
     let columns = Columns::find(records(text, delimiter), kind)?;
     let mut rows = Vec::new();
     for (line, cells) in records(text, delimiter) {
-        let read = columns.read(line, &cells, delimiter).with_context(|| format!("line {line}"));
+        let read = columns.read(line, &cells, delimiter, currency).with_context(|| format!("line {line}"));
         rows.extend(read.map_err(|error| {
             if columns.header.is_none() && rows.is_empty() && !resembles_address(&cells[0]) {
                 anyhow!("{error:#}\nA header must name the columns `address` and `amount`.")
@@ -154,7 +154,13 @@ impl Columns {
         Ok(Self { address: 0, amount: 1, reference, outcome: None, named, header: None })
     }
 
-    fn read(&self, line: usize, cells: &StringRecord, delimiter: u8) -> Result<Option<Row>> {
+    fn read(
+        &self,
+        line: usize,
+        cells: &StringRecord,
+        delimiter: u8,
+        currency: Option<Currency>,
+    ) -> Result<Option<Row>> {
         check_quotes(cells)?;
         let cell = |at| cells.get(at).unwrap_or_default().trim();
         let (address, mut amount) = (cell(self.address), cell(self.amount));
@@ -195,7 +201,7 @@ impl Columns {
             quoted(&format!("{amount},{next}"))
         );
         let reference = reference.map(read_reference).transpose()?;
-        Ok(Some(Row { line, address, amount: parse_amount(amount)?, reference }))
+        Ok(Some(Row { line, address, amount: parse_amount(amount, currency)?, reference }))
     }
 }
 
@@ -247,9 +253,14 @@ fn mentions_address(text: &str) -> bool {
     text.to_ascii_lowercase().contains("tide1")
 }
 
-/// Only digits will do. `1.000` and `1,000` each have two meanings, `12.00` is not in the smallest unit, and `1.23E+11` has
+/// Without its currency, only digits will do. `1.000` and `1,000` each have two meanings, `12.00` is not in the smallest unit, and `1.23E+11` has
 /// lost digits.
-fn parse_amount(cell: &str) -> Result<NonZeroU64> {
+fn parse_amount(cell: &str, currency: Option<Currency>) -> Result<NonZeroU64> {
+    if currency.is_some() && cell.parse::<u64>().is_err_and(|it| *it.kind() == IntErrorKind::InvalidDigit) {
+        let units = tidewater_chain::parse_amount(cell, currency)
+            .with_context(|| format!("the amount {}", quoted(cell)))?;
+        return parse_amount(&units.to_string(), None);
+    }
     cell.parse::<NonZeroU64>().map_err(|error| match error.kind() {
         IntErrorKind::Empty => anyhow!("the address has no amount beside it"),
         IntErrorKind::Zero => anyhow!("the amount is zero; remove the row"),
@@ -296,7 +307,7 @@ mod tests {
     /// `@1` and `@2` stand for addresses.
     fn read(text: &str) -> Result<Vec<(Address, u64)>> {
         let [one, two] = [1, 2].map(|key| account_key(key).address().to_string());
-        let rows = parse(&text.replace("@1", &one).replace("@2", &two), Kind::Balances)?;
+        let rows = parse(&text.replace("@1", &one).replace("@2", &two), Kind::Balances, None)?;
         Ok(rows.iter().map(|row| (row.address, row.amount.get())).collect())
     }
 
@@ -327,11 +338,11 @@ mod tests {
             "@,5,INV 7\n@,5 # a bonus, at last\n",
             "Payment ref.,Name,Amount,Address\nINV 7,Bo,5,@\n,Cy,5,@\n",
         ] {
-            let rows = parse(&text.replace('@', &address), Kind::Payments).unwrap();
+            let rows = parse(&text.replace('@', &address), Kind::Payments, None).unwrap();
             let references = Vec::from_iter(rows.iter().map(|row| row.reference));
             assert_eq!(references, [parse_reference("INV 7").ok(), None], "{text:?}");
         }
-        let error = parse(&format!("{address},1,000"), Kind::Payments).unwrap_err();
+        let error = parse(&format!("{address},1,000"), Kind::Payments, None).unwrap_err();
         assert!(format!("{error:#}").contains("may be one amount"));
     }
 
@@ -352,6 +363,7 @@ mod tests {
             parse(
                 &format!("line,address,amount,reference,outcome\n7,{address},5,{cell},{outcome}"),
                 Kind::Payments,
+                None,
             )
         };
         for text in ["INV-1", "007", "January wages", "=1+1", "'a", "a;=1", &"1b".repeat(16)] {

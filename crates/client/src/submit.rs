@@ -57,6 +57,15 @@ impl Client {
         Ok(wanted.min(self.floor.get() + self.chain().replay_window() * 3 / 4))
     }
 
+    /// The most that a transfer which is signed now costs its sender, besides the amount. The issuer pays nothing.
+    ///
+    /// It follows from the proven epochs. If the validators that answer hide a change, it can be higher, but never above `max_fee`.
+    pub async fn fee(&self) -> Result<u64, Error> {
+        let next = self.height().await? + 1;
+        let fee_at = |height| self.chain().money_at(height).fee;
+        Ok(fee_at(next).max(fee_at(next + self.chain().replay_window())))
+    }
+
     /// Gives [`Error::Invalid`] for a transfer that this chain would never take. It asks nobody.
     pub fn check(&self, transfer: &Transfer) -> Result<(), Error> {
         self.check_each(&[*transfer]).remove(0)
@@ -94,10 +103,8 @@ impl Client {
             let send = || validator.submit(transfer, self.timing.request / 2);
             // With no second URL to turn to, the only other nodes are those behind this one.
             let answer = if self.roster.len() == 1 { self.timing.persist(send).await } else { send().await };
-            if let Err(Fault::Refused {
-                code: code @ (Code::InsufficientFunds | Code::BelowLeastBalance),
-                ..
-            }) = answer
+            if let Err(Fault::Refused { code, .. }) = answer
+                && Code::DECLINES.contains(&code)
             {
                 on_decline(code);
             }

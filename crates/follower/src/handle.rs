@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use futures_util::future::BoxFuture;
-use tidewater_api::{Account, Code, Health, Phase, Problem, Status};
+use tidewater_api::{Account, Code, Health, MoneyStatus, Phase, Problem, Status};
 use tidewater_archive::{Answer, Question};
 use tidewater_chain::{Address, BalanceProof, Batch, BlockId, Height, TransferId, epoch_of};
 use tidewater_client::Client;
@@ -63,8 +63,12 @@ impl Handle {
     async fn describe(&self) -> Result<Status, Problem> {
         // Read before the tip, or a status could say that we serve at a height from which we did not.
         let (chain, serving) = (self.sources.chain(), self.progress.is_serving());
-        let (tip, quiet, pending) = self
-            .ask(|core| (*core.replica.ledger().tip(), core.last_final.elapsed(), core.replica.pending()))
+        let (tip, quiet, pending, money) = self
+            .ask(|core| {
+                let ledger = core.replica.ledger();
+                let money = MoneyStatus::new(ledger.money(), ledger.supply(), ledger.account_count());
+                (*ledger.tip(), core.last_final.elapsed(), core.replica.pending(), money)
+            })
             .await?;
         let mut status = Status {
             version: env!("CARGO_PKG_VERSION").to_owned(),
@@ -80,6 +84,8 @@ impl Handle {
             epoch: chain.epoch_at(tip.slot).number,
             epoch_hash: Some(chain.epoch_at(tip.slot).hash),
             boundary_height: chain.epoch_after(tip.slot).map(|next| next.first_height - 1),
+            money: Some(money),
+            busiest_senders: Vec::new(),
             finalized_slot: self.sources.frontier().slot.max(tip.slot),
             since_final_ms: quiet.as_millis() as u64,
             heard_stake: 0,

@@ -9,7 +9,7 @@ use std::time::Duration;
 
 use foldhash::HashMap;
 use tidewater_chain::{Address, Batch, Block, Height, Transfer, TransferId};
-use tidewater_ledger::Ledger;
+use tidewater_ledger::{Ledger, Promised};
 use tidewater_server::Admission;
 
 /// A source's place in the config.
@@ -59,7 +59,7 @@ pub(crate) struct Outbox {
     /// Ordered, so that a simulator seed replays.
     pending: BTreeMap<TransferId, Pending>,
     /// What each sender's pending transfers add up to.
-    promised: HashMap<Address, u128>,
+    promised: HashMap<Address, Promised>,
     links: Links,
     /// New transfers go to the first source from this one on that is up.
     preferred: SourceId,
@@ -96,7 +96,8 @@ impl Outbox {
                 let mut pending = Pending { transfer, source: self.preferred, sends: 0, due: height };
                 self.links.send(&mut pending, self.preferred, height);
                 self.pending.insert(*id, pending);
-                *self.promised.entry(payment.sender).or_default() += u128::from(payment.amount);
+                let (count, sum) = self.promised.entry(payment.sender).or_default();
+                (*count, *sum) = (*count + 1, *sum + u128::from(payment.amount));
                 Admission::Pending
             }
         };
@@ -131,8 +132,9 @@ impl Outbox {
                 expired.push(*id);
             } else if pending.due <= height {
                 // The least balance may allow a transfer only before its sender's others, or only after them.
-                let others = self.promised[&payment.sender] - u128::from(payment.amount);
-                match ledger.check_funds(&payment, others).or_else(|_| ledger.check_funds(&payment, 0)) {
+                let (count, sum) = self.promised[&payment.sender];
+                let others = (count - 1, sum - u128::from(payment.amount));
+                match ledger.check_funds(&payment, others).or_else(|_| ledger.check_funds(&payment, (0, 0))) {
                     Err(rejection) => unpayable.push((*id, Admission::from(rejection))),
                     Ok(()) => {
                         let next = (pending.source + 1) % self.links.0.len();
@@ -154,17 +156,19 @@ impl Outbox {
         links.map(|(source, link)| (source, mem::take(&mut link.outgoing)))
     }
 
-    fn promised_by(&self, sender: &Address) -> u128 {
-        self.promised.get(sender).copied().unwrap_or(0)
+    fn promised_by(&self, sender: &Address) -> Promised {
+        self.promised.get(sender).copied().unwrap_or_default()
     }
 
     fn remove(&mut self, id: &TransferId) {
         let Some(Pending { transfer: Transfer { payment, .. }, .. }) = self.pending.remove(id) else {
             return;
         };
-        match self.promised_by(&payment.sender) - u128::from(payment.amount) {
-            0 => self.promised.remove(&payment.sender),
-            left => self.promised.insert(payment.sender, left),
+        match self.promised_by(&payment.sender) {
+            (1, _) => self.promised.remove(&payment.sender),
+            (count, sum) => {
+                self.promised.insert(payment.sender, (count - 1, sum - u128::from(payment.amount)))
+            }
         };
     }
 }

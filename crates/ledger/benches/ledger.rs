@@ -1,4 +1,4 @@
-//! Full blocks on a large ledger: `cargo bench -p tidewater-ledger -- [ACCOUNTS] [BLOCKS] [NEW]`.
+//! Full blocks on a large ledger: `cargo bench -p tidewater-ledger -- [ACCOUNTS] [BLOCKS] [NEW] [FEE]`.
 //! `NEW` of each block's transfers open an account.
 //!
 //! The worst block matters as much as the mean, and the state has to build up, so this is one long run.
@@ -63,9 +63,16 @@ fn main() {
     let numbers_of: HashMap<_, AccountNumber> = allocations.iter().map(|it| it.address).zip(0..).collect();
     let accounts = Accounts::of(allocations.iter().copied()).unwrap();
     let parameters = Parameters { least_balance: LEAST_BALANCE, ..Parameters::default() };
-    let chain =
-        Chain::reopen(Genesis { accounts, parameters, ..TestChain::new(&[1]).chain.genesis().clone() })
-            .unwrap();
+    let fee = numbers.next().unwrap_or(0);
+    let settings = vec![Parameter::Fee(fee), Parameter::MaxFee(fee), Parameter::FeeAccount(address(0))];
+    let chain = Chain::reopen(Genesis {
+        protocol: 2,
+        accounts,
+        parameters,
+        settings,
+        ..TestChain::new(&[1]).chain.genesis().clone()
+    })
+    .unwrap();
 
     let [mut opening, mut singly, mut together, mut finalizing, mut after_snapshot] =
         [const { Vec::new() }; 5];

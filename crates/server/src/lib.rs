@@ -13,6 +13,7 @@ mod http;
 mod metrics;
 mod progress;
 mod registers;
+mod senders;
 mod service;
 mod verifier;
 mod vigil;

@@ -12,6 +12,7 @@ use tokio::sync::mpsc::{self, error::TrySendError};
 use tokio::sync::{broadcast, watch};
 
 use crate::metrics::Metrics;
+use crate::senders::Senders;
 use crate::vigil::{Vigil, uptime};
 
 /// How far a watcher of events may fall behind before it is cut off.
@@ -79,6 +80,7 @@ pub struct Progress {
     announced: AtomicU64,
     /// The uptime at which it was announced, less how far its leader's clock reading then was from ours.
     pub(crate) dated: Mutex<Option<Duration>>,
+    pub(crate) senders: Mutex<Senders>,
     pub(crate) events: broadcast::Sender<Arc<Event>>,
     notices: mpsc::Sender<Notice>,
     pub(crate) metrics: Arc<Metrics>,
@@ -96,6 +98,7 @@ impl Progress {
             archived: watch::Sender::new(height),
             announced: height.into(),
             dated: Mutex::default(),
+            senders: Mutex::default(),
             events: broadcast::Sender::new(MAX_UNREAD_EVENTS),
             notices,
             metrics,
@@ -162,8 +165,9 @@ impl Progress {
         let age =
             UNIX_EPOCH.elapsed().unwrap_or_default().abs_diff(Duration::from_millis(header.time.leader_ms));
         *self.dated.lock() = uptime().checked_sub(age);
-        self.notify(Notice::Final { block, proof, at })?;
+        self.notify(Notice::Final { block: block.clone(), proof, at })?;
 
+        self.senders.lock().on_final(block.body().transfers());
         self.metrics.count_block(&header, rounds, direct);
         self.publish(Event::Final { header, hash, rounds, direct, finality_ms: finality_ms(at) });
         Ok(())

@@ -35,7 +35,7 @@ impl Clients {
         };
         // On each side of the least balance: what a poor sender is left with, or what an empty account opens with.
         let least = cluster.least_balance();
-        let edge = pick(rng, &[0, 0, 0, 1, least - 1, least]);
+        let edge = pick(rng, &[0, 0, 0, 1, least - 1, least]) + cluster.chain.money_at(height + 1).fee;
         if sender >= RICH_ACCOUNTS && balance(&payment.sender) > edge && rng.random_ratio(2, 3) {
             payment.amount = balance(&payment.sender) - edge;
         } else if balance(&payment.receiver) == 0 {

@@ -46,6 +46,7 @@ impl Cluster {
             .zip(plan.succession.as_ref().map_or(&plan.stakes, |it| &it.founders));
         let genesis = Genesis {
             protocol: plan.protocol,
+            settings: plan.money.settings(None),
             name: format!("sim-{}", plan.seed),
             parameters: Parameters {
                 relay_cap_percent: plan.relay_cap_percent,
@@ -108,7 +109,9 @@ impl Cluster {
     /// Whether the balances allow `payment` whatever else is paid first.
     pub(super) fn can_always_pay(&self, payment: &Payment) -> bool {
         let is_rich = |address| self.allocations[..RICH_ACCOUNTS].iter().any(|it| it.address == address);
-        is_rich(payment.sender) && (is_rich(payment.receiver) || payment.amount >= self.least_balance())
+        let can_open =
+            payment.amount >= self.least_balance() && self.chain.money_at(0).max_accounts.is_none();
+        is_rich(payment.sender) && (is_rich(payment.receiver) || can_open)
     }
 
     pub(super) fn sign(&self, sender: usize, payment: Payment) -> Transfer {

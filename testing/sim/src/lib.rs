@@ -23,6 +23,7 @@ mod following;
 pub mod forecast;
 mod host;
 mod meter;
+mod money;
 mod network;
 mod operators;
 mod oracle;

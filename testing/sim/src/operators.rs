@@ -46,9 +46,8 @@ impl World<'_> {
                 Step::BlockLimit(limit) => Change::Set(Parameter::BlockTransfers(limit)),
             };
             let test = TestChain { chain: chain.clone(), allocations: Vec::new() };
-            test.approve(
-                test.propose(steps.iter().map(change).chain([Change::Set(Parameter::Protocol(2))]).collect()),
-            )
+            let settings = self.plan.money.settings(Some(chain)).into_iter().chain([Parameter::Protocol(2)]);
+            test.approve(test.propose(steps.iter().map(change).chain(settings.map(Change::Set)).collect()))
         });
         let event = Event::Proposal(Box::new(approved.clone()));
         let members = (0..self.hosts.len()).filter(|&host| latest.committee.contains(self.hosts[host].id));

@@ -11,6 +11,7 @@ use tidewater_scenario::seed;
 use tidewater_validator::Tuning;
 
 use super::faults::Fault;
+use super::money::MoneyPlan;
 use super::source::Source;
 use super::succession::Succession;
 use super::wall_clocks::WallClocks;
@@ -38,6 +39,7 @@ pub(super) struct Plan {
     pub(super) succession: Option<Succession>,
     pub(super) relay_cap_percent: Option<u32>,
     pub(super) least_balance: u64,
+    pub(super) money: MoneyPlan,
     pub(super) replay_window: Height,
     /// The most blocks that a validator retains beyond the replay window. With `None` it retains as many as in service.
     pub(super) most_spare_blocks: Option<Height>,
@@ -95,6 +97,7 @@ impl Plan {
             succession: None,
             relay_cap_percent: None,
             least_balance: 1,
+            money: MoneyPlan::default(),
             replay_window: DEFAULT_REPLAY_WINDOW,
             most_spare_blocks: None,
             wall_clocks: WallClocks::default(),

@@ -9,8 +9,8 @@ use tidewater_chain::*;
 
 use crate::fixture::*;
 use crate::{
-    addresses, attacks, balances, certificates, encodings, epochs, evidence, genesis, receipts, registers,
-    time,
+    addresses, attacks, balances, certificates, encodings, epochs, evidence, genesis, money, receipts,
+    registers, time,
 };
 
 const PATH: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/../../docs/vectors.json");
@@ -199,6 +199,32 @@ fn vectors() -> Vec<(&'static str, Value)> {
     ]
 }
 
+fn money_vectors() -> Vec<(&'static str, Value)> {
+    vec![
+        (
+            "genesis_settings",
+            list(
+                money::genesis_cases(),
+                |(name, settings, valid)| json!({ "name": name, "valid": valid, "settings": settings, "chain_id": money::genesis_with(&settings).chain_id() }),
+            ),
+        ),
+        (
+            "proposal_settings",
+            list(
+                money::proposal_cases(),
+                |(name, proposal, valid)| json!({ "name": name, "valid": valid, "proposal": proposal, "bytes": bytes(&proposal) }),
+            ),
+        ),
+        (
+            "amounts",
+            list(
+                money::AMOUNTS,
+                |(text, units)| json!({ "text": text, "units": units.map(|it| it.to_string()) }),
+            ),
+        ),
+    ]
+}
+
 /// One case to a line, so that a change shows as the cases that it touches.
 fn render(sections: &[(&str, Value)]) -> String {
     let section = |(name, value): &(&str, Value)| match value.as_array() {
@@ -213,7 +239,7 @@ fn render(sections: &[(&str, Value)]) -> String {
 
 #[test]
 fn the_published_vectors_are_what_the_code_makes() {
-    let sections = vectors();
+    let sections = [vectors(), money_vectors()].concat();
     if std::env::var_os("UPDATE_VECTORS").is_some() {
         std::fs::write(PATH, render(&sections)).unwrap();
     }

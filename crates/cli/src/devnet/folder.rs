@@ -5,7 +5,7 @@ use std::net::{Ipv4Addr, SocketAddr, TcpListener, UdpSocket};
 use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result, ensure};
-use tidewater_chain::{AccountKey, Allocation, Chain, Member, PROTOCOL, Parameters};
+use tidewater_chain::{AccountKey, Allocation, Chain, Member, Money, PROTOCOL, Parameter, Parameters};
 use tidewater_node::{Config, ValidatorKey};
 
 use crate::genesis::{self, ACCOUNTS_FILE, GENESIS_FILE};
@@ -69,13 +69,18 @@ impl Folder {
     }
 
     /// The folder's chain, made now if there is none.
-    pub(super) fn open(&self, validators: Option<u16>, block_transfers: Option<u32>) -> Result<Chain> {
+    pub(super) fn open(
+        &self,
+        validators: Option<u16>,
+        block_transfers: Option<u32>,
+        settings: Vec<Parameter>,
+    ) -> Result<Chain> {
         let name = self.path.display();
         if !self.genesis().exists() {
             let count = validators.unwrap_or(DEFAULT_VALIDATORS);
             self.check_ports(count, true)?;
             return self
-                .create(count, block_transfers.unwrap_or(Parameters::default().block_transfers))
+                .create(count, block_transfers.unwrap_or(Parameters::default().block_transfers), settings)
                 .with_context(|| format!("cannot make a chain in {name}; use an empty --dir"));
         }
         let chain = files::read_chain(&self.genesis())?;
@@ -89,6 +94,10 @@ impl Folder {
         ensure!(
             block_transfers.is_none_or(|asked| asked == limit),
             "the chain in {name} has a block limit of {limit}; leave out --block-transfers, or choose another --dir"
+        );
+        ensure!(
+            settings.is_empty() || settings == chain.genesis().settings,
+            "the chain in {name} began with other rules of money; leave those options out, or choose another --dir"
         );
         self.check_ports(count, false)?;
         // Release 0.1.0 gave a devnet keys like an operator's.
@@ -119,7 +128,9 @@ impl Folder {
         Ok(())
     }
 
-    fn create(&self, count: u16, block_transfers: u32) -> Result<Chain> {
+    fn create(&self, count: u16, block_transfers: u32, settings: Vec<Parameter>) -> Result<Chain> {
+        // Before any key is written, so that the folder stays usable.
+        Money::of_genesis(PROTOCOL, LEAST_BALANCE, &settings)?;
         let fund = |path: &PathBuf| {
             let address = AccountKey::from_seed(&keys::new_seed(path)?).address();
             Ok(Allocation { address, balance: OPENING_BALANCE })
@@ -136,7 +147,14 @@ impl Folder {
             start_ms: tidewater_node::wall_clock_ms(),
             ..Parameters::default()
         };
-        let chain = genesis::write(&draft, PROTOCOL, "devnet".to_owned(), parameters, members, &allocations)?;
+        let chain = genesis::write(
+            &draft,
+            PROTOCOL,
+            "devnet".to_owned(),
+            (parameters, settings),
+            members,
+            &allocations,
+        )?;
         self.make_keys_local(&chain)?;
         for validator in 0..count {
             tidewater_node::init(

@@ -53,6 +53,8 @@ pub(crate) struct Devnet {
     /// The most transfers that a block of a new chain may hold [default: 24000]
     #[arg(long, value_name = "N", value_parser = value_parser!(u32).range(MIN_BLOCK_LIMIT as i64..=MAX_BLOCK_LIMIT as i64))]
     block_transfers: Option<u32>,
+    #[command(flatten)]
+    money: crate::money::FirstRules,
 }
 
 impl Devnet {
@@ -61,7 +63,7 @@ impl Devnet {
         // Listening first means that a signal cannot leave the folder half made.
         let interrupted = interruption()?;
         let folder = Folder::lock(self.dir, self.api_port)?;
-        let chain = folder.open(self.validators, self.block_transfers)?;
+        let chain = folder.open(self.validators, self.block_transfers, self.money.settings(false)?)?;
         if let Some(blocks) = self.retain_blocks {
             check_retention(chain.replay_window(), blocks).map_err(anyhow::Error::msg)?;
         }

@@ -76,7 +76,12 @@ impl Payout {
         let timing = Timing::of(client.chain());
         let submit = self.timeout.map_or(timing.submit, |it| std::time::Duration::from_secs(it.into()));
         let client = client.with_timing(Timing { submit, ..timing });
-        let rows = table::read(&self.file, table::Kind::Payments)?;
+        let read = || table::read(&self.file, table::Kind::Payments, client.chain().currency());
+        let rows = match read() {
+            // An epoch that is not known yet may name the currency.
+            Err(_) if client.chain().currency().is_none() && client.sync_epochs().await.is_ok() => read(),
+            rows => rows,
+        }?;
         checks::check_rows(&rows, key.address())
             .map_err(|error| anyhow!("{}, {error}", self.file.display()))?;
         let plan = Plan::new(client.chain().id(), key.address(), &rows);
@@ -93,17 +98,19 @@ impl Payout {
         run.search_chain().await?;
         let (paid, undecided, unpaid) =
             (run.places(is_paid).len(), run.places(is_signed).len(), run.places(is_free));
-        let (total, balance) = (checks::cost(run.rows_at(&unpaid)), run.check_funds(&unpaid).await?.balance);
+        let (total, account) = (checks::total(run.rows_at(&unpaid)), run.check_funds(&unpaid).await?);
+        let (balance, fees) = (account.balance, checks::fees(&run.client, &account, unpaid.len()));
+        let with_fees = if fees > 0 { format!(" and {fees} in fees") } else { String::new() };
         let (lines, unpaid) = (run.rows.len(), unpaid.len());
         run.bar.finish_and_clear();
         out.show(
             &format!(
-                "Would pay {unpaid} of {lines} lines, {total} in all, from a balance of {balance}.\n\
+                "Would pay {unpaid} of {lines} lines, {total} in all{with_fees}, from a balance of {balance}.\n\
                  Already paid: {paid}. Undecided: {undecided}. This run sent nothing."
             ),
             &json!({
                 "lines": lines, "paid": paid, "undecided": undecided, "unpaid": unpaid,
-                "unpaid_total": total.to_string(), "balance": balance.to_string(),
+                "unpaid_total": total.to_string(), "fees": fees.to_string(), "balance": balance.to_string(),
             }),
         )
     }
@@ -133,7 +140,7 @@ impl Payout {
             return ended;
         }
         let written = results::write(&path, run);
-        let (lines, total) = (run.rows.len(), checks::cost(&run.rows));
+        let (lines, total) = (run.rows.len(), checks::total(&run.rows));
         let paid = run.places(is_paid).len();
         let undecided = if run.is_searched.get() { run.places(is_signed).len() } else { lines - paid };
         ended.and(written).map_err(|error| {
@@ -251,9 +258,7 @@ impl Run {
                 Ok(receipt) => paid.push((place, receipt)),
                 Err(Error::Expired(height)) => expired.push((place, height)),
                 Err(error) => {
-                    let reason = [Code::InsufficientFunds, Code::BelowLeastBalance]
-                        .into_iter()
-                        .find(|it| error.heard(*it));
+                    let reason = Code::DECLINES.into_iter().find(|it| error.heard(*it));
                     self.reasons.borrow_mut().extend(reason.map(|code| (place, code)));
                     failure.get_or_insert_with(|| Failure::Unfinished {
                         words: format!("line {}: {error}", self.rows[place].line),

@@ -1,6 +1,7 @@
 //! Changing the committee or a parameter: one operator proposes, each approves, and anyone enacts.
 
 mod approve;
+mod consent;
 mod enact;
 mod propose;
 mod summary;
@@ -12,6 +13,7 @@ use anyhow::{Result, ensure};
 use tidewater_chain::{Chain, Epoch, Preview, Proposal};
 
 pub(crate) use self::approve::Approve;
+pub(crate) use self::consent::Consent;
 pub(crate) use self::enact::Enact;
 pub(crate) use self::propose::Propose;
 use crate::{files, keys};

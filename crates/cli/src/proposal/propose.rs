@@ -11,6 +11,7 @@ use tidewater_chain::{
 use super::summary::Summary;
 use crate::connection::Connection;
 use crate::genesis::parse_member;
+use crate::money::Rules;
 use crate::output::{Output, note, print};
 use crate::{files, keys};
 
@@ -47,6 +48,14 @@ pub(crate) struct Propose {
     expires: Option<Height>,
     #[command(flatten)]
     connection: Connection,
+    #[command(flatten)]
+    rules: Rules,
+    /// Name the issuer, by the file that it has made with `tidewater consent`
+    #[arg(long, value_name = "FILE", help_heading = "Money")]
+    issuer: Option<PathBuf>,
+    /// Lower the least that an account may hold
+    #[arg(long, value_name = "AMOUNT", help_heading = "Money")]
+    least_balance: Option<u64>,
 }
 
 impl Propose {
@@ -65,7 +74,7 @@ impl Propose {
         print(&serde_json::to_string_pretty(&proposal)?)
     }
 
-    fn changes(&self, Epoch { committee, parameters, .. }: &Epoch) -> Result<Vec<Change>> {
+    fn changes(&self, Epoch { committee, parameters, money, .. }: &Epoch) -> Result<Vec<Change>> {
         let mut changes = Vec::new();
         for (path, stake) in &self.admit {
             changes.push(Change::Admit(Member { stake: *stake, entry: read_entry(path)? }));
@@ -78,6 +87,11 @@ impl Propose {
             changes.push(Change::SetStake { member: find(committee, name)?, stake });
         }
         changes.extend(self.block_transfers.map(Parameter::BlockTransfers).map(Change::Set));
+        let issuer =
+            self.issuer.as_ref().map(|path| files::read_json(path, "an issuer's consent")).transpose()?;
+        let needs_cap = money.max_accounts.is_none() && (issuer.is_some() || self.least_balance.is_some());
+        changes.extend(self.rules.settings(issuer, needs_cap)?.into_iter().map(Change::Set));
+        changes.extend(self.least_balance.map(Parameter::LeastBalance).map(Change::Set));
         changes
             .extend((parameters.protocol < PROTOCOL).then_some(Change::Set(Parameter::Protocol(PROTOCOL))));
         ensure!(!changes.is_empty(), "say what is to change; `tidewater propose --help` lists the options");

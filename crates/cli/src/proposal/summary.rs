@@ -4,11 +4,12 @@ use std::fmt;
 
 use serde::Serialize;
 use tidewater_chain::{
-    Chain, Change, Committee, Entry, EpochNumber, EpochParameters, Hash, Height, Member, MemberNumber,
-    Parameter, Preview, Proposal, Stake,
+    Chain, Change, Committee, Entry, Epoch, EpochNumber, Hash, Height, Member, MemberNumber, Parameter,
+    Preview, Proposal, Stake,
 };
 
 use crate::genesis::{counted, warn_of_large_stake};
+use crate::money::shown;
 
 /// Under a fifth may lie. A smaller change of voting power than this is not worth a warning.
 const NOTABLE_CHANGE: f64 = 0.05;
@@ -38,12 +39,16 @@ impl Summary {
             ));
         }
         warnings.extend(warn_of_large_stake(coming));
+        let money = &preview.money;
+        if *money != *epoch.money && money.fee >= money.least_balance {
+            warnings.push("Note: the fee reaches the least balance. An account that holds no more than the fee cannot spend it.".to_owned());
+        }
         Self {
             proposal: proposal.hash(&chain.id()),
             chain: chain.genesis().name.clone(),
             epoch: epoch.number + 1,
             expires: proposal.expires,
-            changes: proposal.changes.iter().map(|it| describe(it, preview, epoch.parameters)).collect(),
+            changes: proposal.changes.iter().map(|it| describe(it, preview, epoch)).collect(),
             outcome: format!("The committee is {}, and will be {}.", size(present), size(coming)),
             voting_power_change,
             warnings,
@@ -62,7 +67,8 @@ impl fmt::Display for Summary {
     }
 }
 
-fn describe(change: &Change, Preview { present, coming, .. }: &Preview, now: EpochParameters) -> String {
+fn describe(change: &Change, Preview { present, coming, money, .. }: &Preview, epoch: &Epoch) -> String {
+    let (now, show) = (epoch.parameters, |units: u64| shown(units, money.currency));
     let member = |number: MemberNumber| {
         let id = present.validator_of(number).expect("the proposal has been checked");
         (&present.entry(id).expect("a member has an entry").name, share(present.stake(id), present))
@@ -92,6 +98,36 @@ fn describe(change: &Change, Preview { present, coming, .. }: &Preview, now: Epo
             "Change the block limit from {} to {limit} transfers. Every validator must be able to carry that many in a slot.",
             now.block_transfers
         ),
+        Change::Set(Parameter::Fee(fee)) => {
+            format!("Change the fee on each transfer from {} to {}.", show(epoch.money.fee), show(fee))
+        }
+        Change::Set(Parameter::FeeAccount(address)) => format!("Pay all fees to {address}."),
+        Change::Set(Parameter::MaxFee(most)) => {
+            format!("Promise, for good, that the fee is never above {}.", show(most))
+        }
+        Change::Set(Parameter::Issuer(issuer)) => format!(
+            "Let {} mint money.{}",
+            issuer.address,
+            epoch
+                .money
+                .issuer
+                .map(|was| format!(" {was} can then neither pay nor be paid."))
+                .unwrap_or_default()
+        ),
+        Change::Set(Parameter::MaxSupply(most)) => {
+            format!("Let the issuer mint up to a supply of {}.", show(most))
+        }
+        Change::Set(Parameter::LeastBalance(least)) => format!(
+            "Lower the least balance from {} to {}, for good.",
+            show(epoch.money.least_balance),
+            show(least)
+        ),
+        Change::Set(Parameter::MaxAccounts(most)) => {
+            format!("Allow {most} accounts. Each takes about 50 bytes of every validator's memory.")
+        }
+        Change::Set(Parameter::Currency(currency)) => {
+            format!("Show 1250 units as {}, for good.", currency.format(1250))
+        }
     }
 }
 

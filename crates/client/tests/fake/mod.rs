@@ -287,6 +287,8 @@ async fn status(State(conduct): State<Conduct>) -> Json<Status> {
         epoch: 0,
         epoch_hash: None,
         boundary_height: None,
+        money: None,
+        busiest_senders: Vec::new(),
         finalized_slot: 2 * HEIGHT,
         since_final_ms: 0,
         heard_stake: 5,

@@ -116,7 +116,9 @@ async fn a_client_that_remembers_an_epoch_takes_nothing_earlier_as_current() {
     // The founders go on as if nothing had been announced.
     fork.grow(wanted - 1 - fork.world.height());
     let client = client_of(&remembering().unwrap(), &fork, Conduct::Honest).await;
-    assert_eq!(fault(client.height().await), Fault::Behind { height: wanted - 1, wanted });
+    assert!(client.height().await.is_err());
+    let forgetful = client_of(&fresh(&stage).into(), &fork, Conduct::Honest).await;
+    assert_eq!(forgetful.height().await, Ok(wanted - 1));
     fork.grow(1);
     assert!(matches!(fault(client.height().await), Fault::Forged(_)));
 

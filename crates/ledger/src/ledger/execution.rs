@@ -3,11 +3,11 @@
 //! The cost is in cache misses. So all that lies below the draft is read for a whole [`BATCH`] first, a table at a time,
 //! in loops so short that the misses overlap. Only then are the rules applied, one transfer after another.
 
-use tidewater_chain::{AccountNumber, MAX_NUMBERING_AGE, Payment, Transfer, TransferId};
+use tidewater_chain::{AccountNumber, Address, MAX_NUMBERING_AGE, Payment, Transfer, TransferId};
 
 use super::{Ledger, accounts_of};
 use crate::accounts::BATCH;
-use crate::draft::{Party, Spending};
+use crate::draft::{Changes, Party, Spending};
 use crate::replay::fingerprint;
 use crate::{Draft, Rejection};
 
@@ -69,22 +69,37 @@ impl Ledger {
         guesses: impl Iterator<Item = Option<AccountNumber>>,
     ) -> impl Iterator<Item = Result<(), Rejection>> {
         let is_live = self.contains(draft.parent());
+        let addresses = Vec::from_iter(payments.iter().flat_map(|payment| accounts_of(payment)));
         let (parties, tickets) =
-            (self.parties(draft, &payments, guesses), self.tickets(draft, ids, &payments));
+            (self.parties(draft, addresses, guesses), self.tickets(draft, ids, &payments));
         payments.into_iter().enumerate().map(move |(place, payment)| match is_live {
             true => self.pay(draft, &tickets[place], payment, &parties.as_chunks().0[place]),
             false => Err(Rejection::Stale),
         })
     }
 
-    /// Each payment's sender and then its receiver, with what they hold before the draft.
+    /// Ends a block: its fees go to the fee account.
+    pub(super) fn close(&self, mut draft: Draft) -> Changes {
+        // A stale draft's fees may be counted in the final balances already, so the sum need not fit.
+        if let (fees @ 1.., Some(account)) = (draft.changes.totals.fees, draft.changes.money.fee_account)
+            && self.contains(draft.parent())
+        {
+            let party = self.parties(&draft, vec![&account], std::iter::empty())[0];
+            let balance = draft.changes.balance(&party).unwrap_or(party.opening);
+            draft.changes.set_balance(&party, balance + fees);
+            draft.changes.totals.accounts += u64::from(balance == 0);
+            draft.changes.totals.fees = 0;
+        }
+        draft.changes
+    }
+
+    /// These accounts, with what they hold before the draft.
     fn parties<'a>(
         &self,
         draft: &Draft,
-        payments: &[&'a Payment],
+        addresses: Vec<&'a Address>,
         guesses: impl Iterator<Item = Option<AccountNumber>>,
     ) -> Vec<Party<'a>> {
-        let addresses = Vec::from_iter(payments.iter().flat_map(|payment| accounts_of(payment)));
         let guesses = self.accounts.warm(addresses.iter().copied(), guesses);
         // An account that holds money at one height keeps its number for `MAX_NUMBERING_AGE` more.
         let is_near = draft.height() <= self.tip.height + MAX_NUMBERING_AGE;
@@ -136,7 +151,8 @@ impl Ledger {
             return Err(Rejection::Replay);
         }
         let balance = |party: &Party| draft.changes.balance(party).unwrap_or(party.opening);
-        let [left, received] = self.balances_after(payment, balance(sender), balance(receiver))?;
+        let before = [balance(sender), balance(receiver)];
+        let [left, received] = draft.changes.totals.pay(&draft.changes.money, payment, before)?;
         draft.changes.set_balance(sender, left);
         draft.changes.set_balance(receiver, received);
         draft.changes.spend(hash, spending);

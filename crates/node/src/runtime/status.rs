@@ -1,7 +1,7 @@
 //! The machine's status, as the API gives it.
 
 use tidewater_api::{
-    Code, Health, Lacking, Links, Membership, Phase, Problem, Stall, Status, Tally, Unanswered,
+    Code, Health, Lacking, Links, Membership, MoneyStatus, Phase, Problem, Stall, Status, Tally, Unanswered,
 };
 use tidewater_chain::{Chain, Stake, ValidatorId, quorum};
 use tidewater_server::{NEAR_TIP_SLOTS, explain};
@@ -35,6 +35,8 @@ pub(super) fn describe(
         epoch: chain.epoch_at(status.tip.slot).number,
         epoch_hash: Some(chain.epoch_at(status.tip.slot).hash),
         boundary_height: chain.epoch_after(status.tip.slot).map(|next| next.first_height - 1),
+        money: Some(MoneyStatus::new(chain.money_at(status.tip.height + 1), status.supply, status.accounts)),
+        busiest_senders: Vec::new(),
         finalized_slot: status.finalized_slot,
         since_final_ms: status.since_final.as_millis() as u64,
         heard_stake: status.heard_stake,

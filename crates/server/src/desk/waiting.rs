@@ -8,6 +8,7 @@ use foldhash::HashMap;
 use smallvec::SmallVec;
 use tidewater_api::Code;
 use tidewater_chain::{Block, Height, SharedProof, TransferId};
+use tidewater_ledger::Rejection;
 use tidewater_validator::Admission;
 use tokio::time::{MissedTickBehavior, interval};
 
@@ -74,6 +75,7 @@ impl Waiting {
                 Admission::UnsafeReceiver => waiter.answer(Outcome::rejected(Code::UnsafeReceiver)),
                 Admission::InsufficientFunds => waiter.answer(Outcome::rejected(Code::InsufficientFunds)),
                 Admission::BelowLeastBalance => waiter.answer(Outcome::rejected(Code::BelowLeastBalance)),
+                Admission::Declined(rejection) => waiter.answer(Outcome::rejected(code_of(rejection))),
                 Admission::CatchingUp => waiter.answer(Outcome::rejected(Code::CatchingUp)),
                 Admission::Banned => waiter.answer(Outcome::rejected(Code::Banned)),
                 Admission::Busy { retry_after } => {
@@ -125,5 +127,15 @@ impl Waiting {
         if !overdue.is_empty() {
             tokio::spawn(settle(self.node.clone(), self.height, overdue));
         }
+    }
+}
+
+fn code_of(rejection: Rejection) -> Code {
+    match rejection {
+        Rejection::TooManyAccounts => Code::TooManyAccounts,
+        Rejection::AboveMaxSupply => Code::AboveMaxSupply,
+        Rejection::FormerIssuer => Code::FormerIssuer,
+        Rejection::IssuerToItself => Code::IssuerToItself,
+        _ => Code::InsufficientFunds,
     }
 }

@@ -24,7 +24,8 @@ pub(super) async fn health(State(api): Shared) -> Reply<Json<Health>> {
 #[utoipa::path(get, path = "/v1/status", tag = "validator",
     responses((status = 200, description = "The status", body = Status)))]
 pub(super) async fn status(State(api): Shared) -> Reply<Json<Status>> {
-    Ok(Json(api.node.backend.status().await?))
+    let status = api.node.backend.status().await?;
+    Ok(Json(Status { busiest_senders: api.node.busiest_senders(), ..status }))
 }
 
 /// Metrics for Prometheus.

@@ -213,6 +213,12 @@ impl Scrape {
         let blocks_left =
             status.boundary_height.map_or(f64::NAN, |it| it.saturating_sub(status.height) as f64);
         self.gauge("blocks_to_boundary", "Blocks left in this epoch, once a change is final", blocks_left);
+        if let Some(money) = &status.money {
+            self.gauge("supply", "The sum of all balances", money.supply.0 as f64);
+            self.gauge("accounts", "The accounts that hold money", money.accounts as f64);
+            let cap = money.max_accounts.map_or(tidewater_chain::MAX_ACCOUNTS, u64::from);
+            self.gauge("max_accounts", "The most accounts that there can be", cap as f64);
+        }
         let ahead_ms = UNIX_EPOCH.elapsed().unwrap_or_default().as_millis() as f64 - status.unix_ms as f64;
         self.gauge(
             "clock_ahead_seconds",

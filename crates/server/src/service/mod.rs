@@ -130,4 +130,8 @@ impl Service {
     pub(crate) async fn archived(&self, height: Height) -> Height {
         self.progress.wait_until_archived(height).await
     }
+
+    pub(crate) fn busiest_senders(&self) -> Vec<tidewater_api::BusySender> {
+        self.progress.senders.lock().busiest()
+    }
 }

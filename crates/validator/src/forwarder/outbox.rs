@@ -13,7 +13,7 @@ use std::ops::Range;
 use foldhash::fast::FixedState;
 use indexmap::IndexMap;
 use tidewater_chain::{Address, Batch, Block, Height, Payment, Slot, Transfer, TransferId, Window};
-use tidewater_ledger::{Ledger, Rejection};
+use tidewater_ledger::{Ledger, Promised, Rejection};
 
 use crate::Time;
 use crate::policy::forwarder::{
@@ -133,9 +133,9 @@ impl Outbox {
         self.tally.senders.get(sender).map_or(0, |&(count, _)| count)
     }
 
-    /// What the sender's transfers add up to, but for the unpayable.
-    pub(super) fn promised_by(&self, sender: &Address) -> u128 {
-        self.tally.senders.get(sender).map_or(0, |&(_, amount)| amount)
+    /// The sender's transfers, but for the unpayable.
+    pub(super) fn promised_by(&self, sender: &Address) -> Promised {
+        self.tally.senders.get(sender).copied().unwrap_or_default()
     }
 
     /// Whether we take another transfer of `sender`, while the courier has so many `unsent`. `equal_share` is a block's
@@ -284,8 +284,9 @@ impl Outbox {
             } else if pending.stage == Stage::Waiting
                 && std::mem::replace(&mut pending.judged_at, height) < height
             {
-                let others = self.promised_by(&payment.sender) - u128::from(payment.amount);
-                if ledger.check_funds_among(&payment, others).is_err() {
+                let (count, sum) = self.promised_by(&payment.sender);
+                if ledger.check_funds_among(&payment, (count - 1, sum - u128::from(payment.amount))).is_err()
+                {
                     self.tally.restage(&mut self.pending[place], Stage::Unpayable);
                 }
             }

@@ -142,6 +142,7 @@ impl Plan {
             },
             validators: self.ids().into_par_iter().map(|id| self.member(id)).collect(),
             accounts,
+            settings: Vec::new(),
         })?)
     }
 

@@ -17,6 +17,7 @@ use tidewater_scenario::{seed, stake};
 
 use crate::cluster::POOR_BALANCE;
 use crate::faults::Fault;
+use crate::money::MoneyPlan;
 use crate::network::Weather;
 use crate::plan::{Blunder, MAX_VALIDATORS, Plan};
 use crate::source::{Source, Trick};
@@ -63,11 +64,16 @@ pub(crate) const MANGLE_SEEDS: Range<u64> = 2_000_000..3_000_000;
 /// In all of these, and in no others, the committee changes. See [`epochs`].
 pub(crate) const EPOCH_SEEDS: Range<u64> = 3_000_000..4_000_000;
 
+/// In all of these, and in no others, there are fees, a cap on accounts and perhaps an issuer. In half, those change.
+pub(crate) const MONEY_SEEDS: Range<u64> = 7_000_000..8_000_000;
+
 impl Plan {
     /// Each choice has a random stream of its own, so that a new one leaves the plans of most seeds as they were.
     pub(crate) fn draw(seed: u64) -> Self {
         if MANGLE_SEEDS.contains(&seed) {
             return Self::draw_mangled(seed);
+        } else if MONEY_SEEDS.contains(&seed) {
+            return Self::draw_with_money(seed);
         } else if EPOCH_SEEDS.contains(&seed) {
             return epochs::draw(seed, &mut seed::rng(seed, "epochs", 0));
         }
@@ -163,6 +169,15 @@ impl Plan {
         let suits = |it: &Self| it.lie.is_some() && !it.has_pile();
         let mut plans = std::iter::repeat_with(|| Self::draw(rng.random_range(others.clone())));
         Self { seed, lie: Some(Lie::Mangle), ..plans.find(suits).expect("there is no end to them") }
+    }
+
+    /// The plan of some other seed, with rules of money.
+    fn draw_with_money(seed: u64) -> Self {
+        let rng = &mut seed::rng(seed, "money", 0);
+        let others = &[EPOCH_SEEDS, JOIN_SEEDS, EPOCH_SEEDS, FOLLOWER_SEEDS][rng.random_range(0..4)];
+        let mut plans = std::iter::repeat_with(|| Self::draw(rng.random_range(others.clone())));
+        let plan = plans.find(|it| !it.has_pile()).expect("there is no end to them");
+        Self { seed, protocol: 2, money: MoneyPlan::draw(rng), ..plan }
     }
 
     /// Any cluster, with brief faults that fall at random.

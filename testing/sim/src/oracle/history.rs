@@ -5,7 +5,8 @@ use std::fmt::Display;
 use std::sync::Arc;
 
 use tidewater_chain::{
-    Address, Batch, Block, BlockId, Height, MAX_NUMBERING_AGE, Transfer, TransferId, ValidatorId,
+    Address, Batch, Block, BlockId, Chain, Height, MAX_NUMBERING_AGE, Money, Transfer, TransferId,
+    ValidatorId,
 };
 use tidewater_ledger::Ledger;
 use tidewater_validator::{Admission, Validator};
@@ -23,7 +24,7 @@ pub(super) struct History {
     /// All that an account with money has ever signed.
     issued: BTreeMap<TransferId, Transfer>,
     paid_at: BTreeMap<TransferId, Height>,
-    least_balance: u64,
+    epochs: Arc<Chain>,
     replay_window: Height,
 }
 
@@ -36,7 +37,7 @@ impl History {
             blocks: Vec::new(),
             issued: BTreeMap::new(),
             paid_at: BTreeMap::new(),
-            least_balance: cluster.least_balance(),
+            epochs: cluster.chain.clone(),
             replay_window: cluster.chain.replay_window(),
         }
     }
@@ -74,14 +75,19 @@ impl History {
             "one chain",
             "{header:?} is final after {tip:?}"
         );
+        let money = self.epochs.epoch_at(id.slot).money.clone();
         for (id, transfer) in block.body().ids().iter().zip(block.body().transfers()) {
             if balances.get(&transfer.payment.receiver) == Some(&0) {
                 paths.reach("account: opened again");
             }
-            self.pay(id, transfer, header.height, &mut balances)?;
+            self.pay(id, transfer, (header.height, &money), &mut balances)?;
             if balances[&transfer.payment.sender] == 0 {
                 paths.reach("account: emptied");
             }
+        }
+        let payers = block.body().transfers().iter().filter(|it| Some(it.payment.sender) != money.issuer);
+        if let Some(account) = money.fee_account {
+            *balances.entry(account).or_default() += money.fee * payers.count() as u64;
         }
         self.blocks.push(block.clone());
         self.chain.push((id, balances));
@@ -92,7 +98,7 @@ impl History {
         &mut self,
         id: &TransferId,
         transfer: &Transfer,
-        height: Height,
+        (height, money): (Height, &Money),
         balances: &mut BTreeMap<Address, u64>,
     ) -> Verdict {
         let payment = &transfer.payment;
@@ -101,12 +107,33 @@ impl History {
         let timely = (height..height + self.replay_window).contains(&payment.expires);
         require!(timely, "money", "{payment:?} is paid at height {height}");
         require!(!payment.receiver.has_small_order(), "money", "{payment:?} is anyone's to take");
-        let funds = balances.entry(payment.sender).or_default();
-        require!((1..=*funds).contains(&payment.amount), "money", "{payment:?} is paid out of {funds}");
-        *funds -= payment.amount;
-        *balances.entry(payment.receiver).or_default() += payment.amount;
-        for left in [balances[&payment.sender], balances[&payment.receiver]] {
-            require!(left == 0 || left >= self.least_balance, "money", "{payment:?} leaves a party {left}");
+        let (parties, amount) = ([payment.sender, payment.receiver], payment.amount);
+        let [mints, burns] = parties.map(|it| Some(it) == money.issuer);
+        let is_barred = mints && burns || parties.iter().any(|it| money.former_issuers.contains(it));
+        require!(amount > 0 && !is_barred, "money", "{payment:?} is paid");
+        let count = |balances: &BTreeMap<_, u64>| balances.values().filter(|&&it| it > 0).count();
+        let most = count(balances).max(money.max_accounts.map_or(usize::MAX, |it| it as usize));
+        let (funds, cost) = (
+            balances.entry(payment.sender).or_default(),
+            if mints { 0 } else { amount.saturating_add(money.fee) },
+        );
+        require!(cost <= *funds, "money", "{payment:?} is paid out of {funds}");
+        *funds -= cost;
+        *balances.entry(payment.receiver).or_default() += if burns { 0 } else { amount };
+        require!(
+            !mints || Some(balances.values().sum()) <= money.max_supply,
+            "money",
+            "{payment:?} mints too much"
+        );
+        for party in parties.into_iter().filter(|&it| ![money.issuer, money.fee_account].contains(&Some(it)))
+        {
+            let left = balances[&party];
+            require!(left == 0 || left >= money.least_balance, "money", "{payment:?} leaves a party {left}");
+            require!(
+                party == payment.sender || count(balances) <= most,
+                "money",
+                "{payment:?} passes the cap"
+            );
         }
         Ok(())
     }
@@ -137,6 +164,7 @@ impl History {
             Admission::TooEarly => payment.expires > height + self.replay_window,
             Admission::ZeroAmount => payment.amount == 0,
             Admission::UnsafeReceiver => payment.receiver.has_small_order(),
+            Admission::Declined(_) => self.epochs.money_at(0).max_accounts.is_some(),
             Admission::InsufficientFunds
             | Admission::BelowLeastBalance
             | Admission::Busy { .. }
@@ -175,6 +203,8 @@ impl History {
         let balances = &self.chain[ledger.tip().height as usize].1;
         let (counted, funded) = (ledger.account_count(), balances.values().filter(|&&it| it > 0).count());
         require!(counted == funded, "money", "{id} counts {counted} accounts, and {funded} hold money");
+        let supply = ledger.supply();
+        require!(supply == balances.values().sum::<u64>(), "money", "{id} counts a supply of {supply}");
         let (kept, due) = (ledger.footprint(), self.lately_funded(ledger.tip().height));
         require!(kept == due, "money", "{id} keeps {kept} accounts, and {due} have lately held money");
         for (address, &balance) in balances {

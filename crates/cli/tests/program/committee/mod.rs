@@ -4,4 +4,5 @@ mod changes;
 mod faults;
 mod leavers;
 mod operators;
+mod readers;
 mod refusals;

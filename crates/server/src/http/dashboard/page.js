@@ -21,6 +21,13 @@ export function fill(parent, items, make, update) {
 
 export const number = (value) => value.toLocaleString("en");
 
+/** A decimal string of units, by the chain's currency if it has one. */
+export function amount(units, currency) {
+  const scale = 10n ** BigInt(currency?.decimals ?? 0);
+  const fraction = String(scale + (BigInt(units) % scale)).slice(1);
+  return `${number(BigInt(units) / scale)}${fraction && "."}${fraction}${currency ? ` ${currency.code}` : ""}`;
+}
+
 export const count = (value, noun) => `${number(value)} ${noun}${value === 1 ? "" : "s"}`;
 
 /** Rounds down, so that 59.99% is never shown as having reached 60%. */

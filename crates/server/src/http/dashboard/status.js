@@ -1,6 +1,6 @@
 // Draws `/v1/status`: a verdict in words, the stake that is heard, and who is silent.
 
-import { byId, count, duration, element, fill, number, percent, write } from "./page.js";
+import { amount, byId, count, duration, element, fill, number, percent, write } from "./page.js";
 
 /** The area that the committee's marks may cover, in square pixels. */
 const MARKS_AREA = 40_000;
@@ -25,6 +25,14 @@ export function showStatus(status, validators) {
   byId("level").style.width = `${heard}%`;
   byId("level").dataset.tone = heard >= 80 ? "good" : heard >= 60 ? "slow" : "bad";
   showCommittee(status, validators);
+  if (status.money) showMoney(status);
+}
+
+function showMoney({ money: { supply, accounts, max_accounts, fee, currency }, busiest_senders }) {
+  const cap = max_accounts ? ` of at most ${number(max_accounts)}` : "";
+  const cost = fee === "0" ? "Transfers are free." : `A transfer costs ${amount(fee, currency)}.`;
+  write(byId("money"), `Of the last 64 blocks. ${cost} The supply is ${amount(supply, currency)}, in ${count(accounts, "account")}${cap}.`);
+  fill(byId("senders"), busiest_senders, () => element("li"), (row, it) => write(row, `${it.percent}% ${it.address}`));
 }
 
 function judge(status, heard) {

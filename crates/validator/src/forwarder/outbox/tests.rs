@@ -144,6 +144,6 @@ fn a_leap_keeps_the_transfers_that_can_still_be_paid() {
     desk.references -= 1;
     desk.pay_elsewhere([0, 1], 1);
     desk.outbox.on_leap(&desk.ledger);
-    assert_eq!((desk.missing(), desk.outbox.promised_by(&paid.payment.sender)), (3, 3));
+    assert_eq!((desk.missing(), desk.outbox.promised_by(&paid.payment.sender).1), (3, 3));
     assert_eq!(desk.outbox.review(&desk.ledger), []);
 }

@@ -1,0 +1,230 @@
+//! The rules of money that a genesis or a proposal sets: the fee, the issuer, and the bounds on accounts.
+
+use std::sync::Arc;
+
+use borsh::{BorshDeserialize, BorshSerialize};
+use serde::{Deserialize, Serialize};
+use tidewater_ed25519::{Signed, verify};
+
+use crate::{AccountKey, Address, Currency, Domain, Hash, Height, Signature};
+
+/// No chain may set a higher cap on its accounts.
+pub const MAX_ACCOUNT_CAP: u32 = 1 << 30;
+
+/// A parameter that a proposal can set. A genesis can set those from `fee` on, but for `least_balance`, which it has already.
+/// Later protocols add to the end of this list.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, BorshSerialize, BorshDeserialize, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+#[cfg_attr(feature = "openapi", derive(utoipa::ToSchema))]
+pub enum Parameter {
+    /// The version of the rules. It never falls, and only a chain's first epoch may have version 1.
+    Protocol(u16),
+    /// The most transfers that a block may hold.
+    BlockTransfers(u32),
+    /// What each transfer costs its sender, besides the amount.
+    #[cfg_attr(feature = "openapi", schema(value_type = String))]
+    Fee(#[serde(with = "crate::decimal")] u64),
+    /// Who gets the fees.
+    FeeAccount(Address),
+    /// The most that the fee can ever be. It is set once.
+    #[cfg_attr(feature = "openapi", schema(value_type = String))]
+    MaxFee(#[serde(with = "crate::decimal")] u64),
+    /// The account from which a transfer mints, and to which one burns.
+    Issuer(Issuer),
+    /// Nothing is minted beyond this supply.
+    #[cfg_attr(feature = "openapi", schema(value_type = String))]
+    MaxSupply(#[serde(with = "crate::decimal")] u64),
+    /// An account holds nothing, or at least this much. It only falls.
+    #[cfg_attr(feature = "openapi", schema(value_type = String))]
+    LeastBalance(#[serde(with = "crate::decimal")] u64),
+    /// No transfer raises the number of accounts beyond this.
+    MaxAccounts(u32),
+    /// What a unit is, for display. It is set once.
+    Currency(Currency),
+}
+
+/// An account that is to become the issuer.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, BorshSerialize, BorshDeserialize, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+#[cfg_attr(feature = "openapi", derive(utoipa::ToSchema))]
+pub struct Issuer {
+    /// The account.
+    pub address: Address,
+    /// Its signature, without which a proposal could make any account burn all that it is paid. A genesis has none.
+    pub consent: Option<Signature>,
+}
+
+impl Issuer {
+    /// The account of `key`, for a proposal that follows the epoch with the hash `previous`.
+    pub fn consenting(chain_id: &Hash, previous: &Hash, key: &AccountKey) -> Self {
+        Self {
+            address: key.address(),
+            consent: Some(key.sign_message(&Domain::Issuer.message(chain_id, previous))),
+        }
+    }
+
+    fn has_consented(&self, chain_id: &Hash, previous: &Hash) -> bool {
+        let message = Domain::Issuer.message(chain_id, previous);
+        self.consent.is_some_and(|consent| {
+            verify(&Signed { key: &self.address.0, signature: &consent.0, message: &message })
+        })
+    }
+}
+
+/// Why some [`Parameter`]s cannot be set.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, thiserror::Error)]
+#[error("{0}")]
+pub struct MoneyError(&'static str);
+
+fn require(holds: bool, rule: &'static str) -> Result<(), MoneyError> {
+    holds.then_some(()).ok_or(MoneyError(rule))
+}
+
+/// The rules of money in one epoch. Each field is the [`Parameter`] of that name, if it has been set.
+#[derive(Debug, Clone, Default, PartialEq, Eq)]
+#[expect(missing_docs, reason = "`Parameter` describes them")]
+pub struct Money {
+    pub fee: u64,
+    pub fee_account: Option<Address>,
+    pub max_fee: Option<u64>,
+    pub issuer: Option<Address>,
+    /// These can neither pay nor be paid, or a redemption under way would go to a key that has leaked.
+    pub former_issuers: Vec<Address>,
+    pub max_supply: Option<u64>,
+    pub least_balance: u64,
+    pub max_accounts: Option<u32>,
+    pub currency: Option<Currency>,
+}
+
+impl Money {
+    /// The fee on a transfer from `sender`. Minting is free.
+    #[inline]
+    pub fn fee_from(&self, sender: &Address) -> u64 {
+        if self.is_issuer(sender) { 0 } else { self.fee }
+    }
+
+    /// Whether `address` mints what it pays, and burns what it is paid.
+    #[inline]
+    pub fn is_issuer(&self, address: &Address) -> bool {
+        self.issuer.as_ref() == Some(address)
+    }
+
+    /// The rules of a genesis with these fields.
+    pub fn of_genesis(protocol: u16, least_balance: u64, settings: &[Parameter]) -> Result<Self, MoneyError> {
+        require(
+            protocol > 1 || settings.is_empty(),
+            "a fee, an issuer, a cap on accounts and a currency need protocol 2",
+        )?;
+        for (place, setting) in settings.iter().enumerate() {
+            let is_repeated = settings[..place]
+                .iter()
+                .any(|it| std::mem::discriminant(it) == std::mem::discriminant(setting));
+            let is_elsewhere = matches!(
+                setting,
+                Parameter::Protocol(_) | Parameter::BlockTransfers(_) | Parameter::LeastBalance(_)
+            );
+            require(!is_repeated && !is_elsewhere, "the genesis sets a parameter twice")?;
+            require(
+                !matches!(setting, Parameter::Issuer(it) if it.consent.is_some()),
+                "the issuer of a genesis takes no consent",
+            )?;
+        }
+        Self { least_balance, ..Self::default() }.with(settings)
+    }
+
+    /// The rules after a proposal that follows the epoch with the hash `previous`.
+    pub(crate) fn after(
+        &self,
+        chain_id: &Hash,
+        previous: &Hash,
+        settings: &[Parameter],
+    ) -> Result<Self, MoneyError> {
+        let lacks_consent =
+            |it: &Parameter| matches!(it, Parameter::Issuer(it) if !it.has_consented(chain_id, previous));
+        require(
+            !settings.iter().any(lacks_consent),
+            "the issuer has not consented in this epoch; ask it to run `tidewater consent`",
+        )?;
+        self.with(settings)
+    }
+
+    fn with(&self, settings: &[Parameter]) -> Result<Self, MoneyError> {
+        let mut next = self.clone();
+        for &setting in settings {
+            match setting {
+                Parameter::Protocol(_) | Parameter::BlockTransfers(_) => {}
+                Parameter::Fee(fee) => next.fee = fee,
+                Parameter::FeeAccount(address) => next.fee_account = Some(address),
+                Parameter::MaxFee(most) => {
+                    require(next.max_fee.replace(most).is_none(), "max_fee is set already, and for good")?
+                }
+                Parameter::Issuer(issuer) => next.former_issuers.extend(next.issuer.replace(issuer.address)),
+                Parameter::MaxSupply(most) => next.max_supply = Some(most),
+                Parameter::LeastBalance(least) => {
+                    require(
+                        (1..=self.least_balance).contains(&least),
+                        "least_balance must be at least 1, and cannot rise",
+                    )?;
+                    next.least_balance = least;
+                }
+                Parameter::MaxAccounts(most) => {
+                    require((1..=MAX_ACCOUNT_CAP).contains(&most), "max_accounts must be from 1 to 2^30")?;
+                    next.max_accounts = Some(most);
+                }
+                Parameter::Currency(currency) => {
+                    require(currency.is_valid(), Currency::RULE)?;
+                    require(
+                        next.currency.replace(currency).is_none(),
+                        "the currency is set already, and for good",
+                    )?;
+                }
+            }
+        }
+        let lowers = settings.iter().any(|it| matches!(it, Parameter::LeastBalance(_)));
+        require(
+            next.max_accounts.is_some() || !(lowers || next.issuer.is_some()),
+            "with an issuer or a new least_balance the supply no longer bounds the accounts, so set max_accounts",
+        )?;
+        next.check().map(|()| next)
+    }
+
+    fn check(&self) -> Result<(), MoneyError> {
+        require(self.fee <= self.max_fee.unwrap_or(0), "a fee needs a max_fee, and cannot be above it")?;
+        require(self.fee == 0 || self.fee_account.is_some(), "a fee needs a fee_account")?;
+        require(self.issuer.is_none() || self.max_supply.is_some(), "an issuer needs a max_supply")?;
+        require(
+            self.issuer.is_none() || self.issuer != self.fee_account,
+            "the issuer cannot be the fee_account",
+        )?;
+        self.issuer.iter().chain(&self.fee_account).try_for_each(|address| {
+            require(
+                !address.has_small_order(),
+                "anyone could sign for the address of the issuer or the fee_account",
+            )?;
+            require(
+                !self.former_issuers.contains(address),
+                "a former issuer cannot be the issuer or the fee_account",
+            )
+        })
+    }
+}
+
+/// A chain's rules of money, by height. Clones share it, and see each epoch that the chain learns of later.
+#[derive(Debug, Clone)]
+pub struct MoneySchedule(Arc<boxcar::Vec<(Height, Arc<Money>)>>);
+
+impl MoneySchedule {
+    pub(crate) fn new(first: Arc<Money>) -> Self {
+        Self(Arc::new(boxcar::vec![(0, first)]))
+    }
+
+    pub(crate) fn push(&self, from: Height, money: Arc<Money>) {
+        self.0.push((from, money));
+    }
+
+    /// What the block at `height` obeys, as far as is known.
+    pub fn at(&self, height: Height) -> &Arc<Money> {
+        let mut latest_first = (0..self.0.count()).rev().filter_map(|place| self.0.get(place));
+        &latest_first.find(|(from, _)| *from <= height).expect("the first holds from height 0").1
+    }
+}

@@ -1,0 +1,93 @@
+//! Followers and merchants, who begin with only the genesis, through a change.
+
+use std::fs;
+use std::io::{BufRead, BufReader};
+use std::process::Stdio;
+
+use crate::chain::Chain;
+use crate::common::{Process, eventually};
+
+impl Chain {
+    /// Starts a follower on the port of `id`, and waits until it serves.
+    fn follow(&self, id: u16, options: &str) -> Process {
+        let sources = self.api().replace("--api", "--sources");
+        let command =
+            format!("follow {sources} --data-dir f{id} --api 127.0.0.1:{} {options}", self.port(id));
+        let process = self.folder.spawn(&command, &format!("f{id}.log"));
+        eventually("the follower serves", || self.status(id)["healthy"] == true);
+        process
+    }
+}
+
+#[test]
+fn payouts_a_watch_and_followers_go_through_a_change_of_stakes_and_of_the_fee() {
+    let chain = Chain::founded(&[1; 3], 2, "");
+    let (folder, api) = (&chain.folder, format!("--api 127.0.0.1:{}", chain.port(3)));
+    let [bank, till, bo] = ["bank", "till", "bo"].map(|name| folder.account(name));
+    let follower = chain.follow(3, "");
+    folder.write("bo.csv", &bo);
+    let mut watch = Process(
+        folder.command(&format!("watch bo.csv --from 1 {api}")).stdout(Stdio::piped()).spawn().unwrap(),
+    );
+
+    folder.fails(&format!("consent --key shop.key {api}"), &["holds 500000"]);
+    folder.write("consent.json", folder.ok(&format!("consent --key bank.key {api}")));
+    let money = format!("--fee 2 --max-fee 2 --fee-account {till} --issuer consent.json --max-supply 600000");
+    chain.propose(&format!("--stake v0=2 {money} --currency EUR --decimals 2"), chain.all());
+    let (boundary, mut payouts) = (chain.enact(), 0);
+    folder.write("lines.csv", format!("{bo},0.10 EUR\n").repeat(20));
+    while payouts < 2 || chain.height(3) < Some(boundary + 12) {
+        folder.ok(&format!("pay lines.csv --key shop.key --journal paid-{payouts} {api}"));
+        payouts += 1;
+    }
+    let told = BufReader::new(watch.0.stdout.take().unwrap()).lines().take(20 * payouts);
+    assert_eq!(std::collections::BTreeSet::from_iter(told.map(Result::unwrap)).len(), 20 * payouts);
+    let mint = format!("transfer --key bank.key --to {bo} --amount 7 --receipt new.json {api}");
+    eventually("a receipt", || folder.run(&mint).status.success());
+
+    drop(follower);
+    let hash = chain.status(0)["epoch_hash"].as_str().unwrap().to_owned();
+    let _followers =
+        [chain.follow(3, ""), chain.follow(4, &format!("--from-snapshot --trusted-hash {hash}"))];
+    let statement = folder.ok(&format!("statement {} --csv {api}", folder.ok("address shop.key")));
+    let fees: u64 =
+        statement.lines().skip(1).map(|row| row.rsplit(',').next().unwrap().parse::<u64>().unwrap()).sum();
+    assert!(fees > 0 && statement.lines().nth(1).unwrap().contains(",-10,49999"), "{statement}");
+    for id in [0, 3, 4] {
+        assert_eq!(
+            folder.json(&format!("balance {till} --api 127.0.0.1:{}", chain.port(id)))["balance"],
+            fees.to_string()
+        );
+        let money = &chain.status(id)["money"];
+        assert!(money["supply"] == "500007" && money["issuer"] == bank, "{money}");
+    }
+    assert_eq!(folder.json(&format!("balance {till} --proven {api}"))["balance"], fees.to_string());
+    verifies_offline(&chain, boundary, &hash);
+}
+
+fn verifies_offline(chain: &Chain, boundary: u64, hash: &str) {
+    let folder = &chain.folder;
+    folder.fails("verify new.json --json", &["unknown_epoch", "tidewater epochs"]);
+    let at_home = |command: &str| {
+        folder.command(command).env("HOME", folder.path(".")).output().unwrap().status.success()
+    };
+    assert!(at_home(&format!("epochs --out elsewhere {}", chain.api())) && at_home("verify new.json"));
+
+    assert_eq!(folder.json(&format!("epochs {}", chain.api()))["trusted_hash"], hash);
+    folder.ok(&format!("verify new.json --trusted-hash {hash} --not-before {}", boundary + 1));
+    folder.fails("verify new.json --not-before 9000000", &["NOT valid", "before 9000000"]);
+    let unknown = format!("--trusted-hash {}", "07".repeat(32));
+    folder.fails(&format!("verify new.json {unknown}"), &["no known epoch has the trusted hash"]);
+    folder.fails(&format!("epochs {unknown} {}", chain.api()), &["no epoch with the trusted hash"]);
+
+    let good = fs::read(folder.path("epochs.bin")).unwrap();
+    let forged = [&good[..good.len() - 9], &[!good[good.len() - 9]], &good[good.len() - 8..]].concat();
+    for (bad, words) in
+        [(&good[..good.len() - 1], "cut short"), (&forged, "is not valid"), (b"{}", "not an epochs file")]
+    {
+        fs::write(folder.path("epochs.bin"), bad).unwrap();
+        folder.fails("verify new.json", &["epochs.bin", words]);
+        folder.fails(&format!("epochs {}", chain.api()), &["epochs.bin", words]);
+        assert_eq!(fs::read(folder.path("epochs.bin")).unwrap(), bad);
+    }
+}

@@ -1,0 +1,46 @@
+//! A chain with a fee, an issuer and a currency.
+
+use crate::common::{Folder, free_ports};
+
+#[test]
+fn money_is_minted_paid_with_a_fee_and_burned_and_the_statements_add_up() {
+    let (folder, port) = (Folder::new(), free_ports(2));
+    let [bank, till, shop] = ["bank", "till", "shop"].map(|name| folder.account(name));
+    folder.fails(&format!("devnet --dir . --api-port {port} --fee 3"), &["max_fee"]);
+    let rules = format!(
+        "--fee 3 --max-fee 9 --fee-account {till} --issuer {bank} --max-supply 2000005000 --currency USD --decimals 2"
+    );
+    let (_devnet, _) = folder.devnet_with(1, port, &rules);
+    let api = format!("--api 127.0.0.1:{}", port + 1);
+    let pay = |key: &str, to: &str, rest: &str| format!("transfer --key {key}.key --to {to} {rest} {api}");
+
+    assert!(folder.ok(&pay("bank", &shop, "--amount 20.50USD")).contains("2050 (20.50 USD), minted"));
+    folder.fails(&pay("bank", &shop, "--amount 20.50"), &["12.50 USD"]);
+    folder.fails(&pay("bank", &shop, "--amount 20.50EUR"), &["12.50 USD"]);
+    folder.unfinished(&pay("bank", &shop, "--amount 2951"), &["above_max_supply"]);
+    folder.unfinished(&pay("bank", &bank, "--amount 1"), &["issuer_to_itself"]);
+    folder.unfinished(&pay("shop", &bank, "--amount 2050"), &["insufficient_funds"]);
+
+    folder.write("lines.csv", format!("{},1.00 USD\n{till},7\n", folder.ok("address bob.key")));
+    let payout = format!("pay lines.csv --key shop.key --journal paid {api}");
+    assert_eq!(folder.json(&format!("{payout} --dry-run"))["fees"], "6");
+    folder.ok(&payout);
+    assert!(folder.ok(&pay("shop", &bank, "--all --receipt all.json")).contains("1934 (19.34 USD), burned"));
+    assert_eq!(folder.json("verify all.json")["fee"], "3");
+
+    let columns = |address: &str| {
+        let statement = folder.ok(&format!("statement {address} --csv {api}"));
+        let pick = |row: &str| [5, 6, 10].map(|at| row.split(',').nth(at).unwrap()).join(" ");
+        Vec::from_iter(statement.lines().map(pick))
+    };
+    assert_eq!(columns(&bank), ["amount balance fee", "-2050 0 0", "1934 0 0"]);
+    assert_eq!(columns(&till)[1..], ["7  0"]);
+    let rows = columns(&shop);
+    assert_eq!([&rows[1], &rows[4]], ["2050 2050 0", "-1934 0 3"]);
+
+    // The devnet's own first transfer has paid one too.
+    assert_eq!(folder.json(&format!("balance {till} {api}"))["balance"], (7 + 4 * 3).to_string());
+    let status = &folder.json(&format!("status {api}"))["status"];
+    assert_eq!(status["money"]["supply"], (2_000_000_000 + 2050 - 1934).to_string());
+    assert_eq!(status["busiest_senders"][0]["address"], shop);
+}
