@@ -114,7 +114,7 @@ class Vectors(unittest.TestCase):
         height = self.chain.verify(receipt).height
         self.chain.verify(receipt, not_before=height)
         self.assertRaises(NotProven, self.chain.verify, receipt, not_before=height + 1)
-        self.assertRaises(NotProven, Chain(GENESIS, trusted_hash=VECTORS["epochs"][0]["hash"]).verify, receipt)
+        self.assertRaises(NotProven, Chain(GENESIS, trusted_hash=VECTORS["epochs"][1]["hash"]).verify, receipt)
 
     def test_amounts_with_a_currency(self):
         case = VECTORS["genesis_settings"][0]
