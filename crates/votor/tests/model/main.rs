@@ -4,6 +4,7 @@ mod boundary;
 mod fence;
 mod properties;
 mod restore;
+mod resume;
 mod runs;
 mod search;
 mod signing;
