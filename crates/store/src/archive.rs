@@ -35,6 +35,8 @@ pub struct Archive {
     cache: Arc<Mutex<VecDeque<Arc<Block>>>>,
     /// The last long proof that was read. A stretch without finality can take longer to read than any asker waits.
     stretch: Arc<Mutex<Option<Arc<FinalityProof>>>>,
+    /// The highest certificates in the log. If they are damaged in a stall, no descendant's can stand in.
+    highest: Arc<Mutex<Option<Finality>>>,
 }
 
 impl Archive {
@@ -46,8 +48,8 @@ impl Archive {
         unreached: Arc<Unreached>,
     ) -> Self {
         let (evidence, leaps) = (Arc::new(Mutex::new(evidence)), Arc::new(Mutex::new(leaps)));
-        let (free, cache, stretch) = Default::default();
-        let archive = Self { reader, ids, evidence, leaps, free, unreached, cache, stretch };
+        let (free, cache, stretch, highest) = Default::default();
+        let archive = Self { reader, ids, evidence, leaps, free, unreached, cache, stretch, highest };
         archive.measure_free_bytes();
         archive
     }
@@ -116,7 +118,9 @@ impl Archive {
         for height in (height..=self.height()).take_while(|&height| height > 0) {
             let row = self.reader.row(height)?;
             headers.push(row.header);
-            let mut finality = self.reader.finality(&row)?;
+            let is_its_own = |it: &Finality| it.block() == Some(row.header.id(&self.reader.chain_id));
+            let kept = || row.finality_at.and_then(|_| self.highest.lock().clone()).filter(is_its_own);
+            let mut finality = self.reader.finality(&row)?.or_else(kept);
             // The first are always read, for certificates may have come since.
             if finality.is_none() && headers.len() > LONG_PROOF {
                 finality = self.rest_of_stretch(height, &mut headers);
@@ -238,6 +242,13 @@ impl Archive {
     /// The misconduct on record, oldest first.
     pub fn evidence(&self) -> Vec<Evidence> {
         self.evidence.lock().clone()
+    }
+
+    pub(crate) fn keep_if_highest(&self, finality: &Finality) {
+        let mut highest = self.highest.lock();
+        if highest.as_ref().is_none_or(|it| it.block() <= finality.block()) {
+            *highest = Some(finality.clone());
+        }
     }
 
     /// Makes the next final block readable.

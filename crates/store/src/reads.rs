@@ -3,7 +3,7 @@
 //! A disk that is away for a moment fails just as a bad sector does, so a failed read says nothing of the bytes. It may
 //! cost their use, as damage does. But to destroy anything takes [`AllRead`].
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::fs::File;
 use std::io::{self, ErrorKind};
 use std::os::unix::fs::{FileExt, MetadataExt};
@@ -69,26 +69,26 @@ pub(crate) fn read_once(file: &File, offset: u64, length: usize) -> io::Result<R
     Ok(Reading::Bytes(bytes))
 }
 
-/// Pages that a start has done without, by inode and offset.
+/// The offsets of the pages that a start has done without, by inode.
 #[derive(Debug, Default)]
-pub struct Unread(BTreeMap<(u64, u64), File>);
+pub struct Unread(BTreeMap<u64, (File, BTreeSet<u64>)>);
 
 impl Unread {
-    /// Each holds a file open.
-    const MAX_PAGES: usize = 32;
+    /// Each is held open.
+    const MAX_FILES: usize = 32;
 
     fn note(&mut self, file: &File, at: u64) {
-        if self.0.len() < Self::MAX_PAGES {
-            let page = (file.metadata().map_or(0, |it| it.ino()), at - at % PAGE_BYTES);
-            self.0.extend(file.try_clone().ok().map(|file| (page, file)));
+        let inode = file.metadata().map_or(0, |it| it.ino());
+        if self.0.len() < Self::MAX_FILES && !self.0.contains_key(&inode) {
+            self.0.extend(file.try_clone().ok().map(|file| (inode, (file, BTreeSet::new()))));
         }
+        self.0.entry(inode).and_modify(|(_, pages)| _ = pages.insert(at - at % PAGE_BYTES));
     }
 
     /// Whether one of them can be read now, so that another start would find more.
     pub fn is_any_back(&self) -> bool {
-        self.0
-            .iter()
-            .any(|(&(_, at), file)| matches!(read_once(file, at, PAGE_BYTES as usize), Ok(Reading::Bytes(_))))
+        let mut pages = self.0.values().flat_map(|(file, pages)| pages.iter().map(move |&at| (file, at)));
+        pages.any(|(file, at)| matches!(read_once(file, at, PAGE_BYTES as usize), Ok(Reading::Bytes(_))))
     }
 }
 
@@ -104,6 +104,13 @@ pub(crate) struct Reads {
 
 /// Shows that no read has failed, so that whatever seems to be missing or damaged really is.
 pub(crate) struct AllRead(());
+
+impl AllRead {
+    /// For cutting off a tail that the anchor shows no sync to have covered. A power cut could have taken that as well.
+    pub(crate) fn but_for_what_was_never_synced() -> Self {
+        Self(())
+    }
+}
 
 impl Reads {
     pub(crate) fn new(patience: Duration) -> Self {

@@ -15,7 +15,7 @@ use tidewater_chain::Hash;
 
 use super::lock::{Locked, UNTAGGED, inode};
 use super::place::{has_form_of_anchor, options};
-use super::{ANCHORS, AnchorLock, BYTES, Mark, Owner, SHARED_MEMORY, folder_id, note};
+use super::{ANCHORS, AnchorLock, BYTES, Digest, Mark, Owner, SHARED_MEMORY, folder_id, note};
 use crate::error::{Context, Error, Result};
 use crate::files::if_present;
 use crate::folder::Folder;
@@ -159,7 +159,9 @@ impl FormerAnchors {
 /// A mark that neither vouches for the `folder`'s log nor belies it.
 fn retired(folder: &Folder, has_voted: bool) -> Mark {
     let salt = folder.label.salt;
-    Mark { end: 0, tail: checksum(salt, &[]), is_left_behind: true, has_voted, folder: folder_id(salt) }
+    let sum = checksum(salt, &[]);
+    let tail = Digest { bytes: sum as u32, heads: (sum >> 32) as u32 };
+    Mark { end: 0, tail, is_left_behind: true, has_voted, folder: folder_id(salt) }
 }
 
 fn leads(

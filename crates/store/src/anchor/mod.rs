@@ -24,6 +24,7 @@ use self::migration::FormerAnchors;
 pub use self::signing::SigningFile;
 use crate::error::{Context, Error, Result};
 use crate::folder::Folder;
+use crate::head::{HEAD_BYTES, Head};
 use crate::reads::PAGE_BYTES;
 use crate::seal::checksum;
 use crate::segments::{Position, Segments};
@@ -69,12 +70,31 @@ impl Owner {
 #[derive(Debug, Clone, Copy, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 struct Mark {
     end: Position,
-    tail: u64,
+    tail: Digest,
     /// A log has been seen to go on without it, or to have no fence. It can still show a copy to be old, but no more.
     is_left_behind: bool,
     has_voted: bool,
     /// Tells the log from one of another folder, which may long since have dropped the bytes before `end`.
     folder: u32,
+}
+
+/// The checksums of a log's last bytes.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+struct Digest {
+    bytes: u32,
+    /// Of the frames' heads among them, or zero if there are none. Each head has its body's checksum, so this outlasts damage to a body.
+    /// Release 0.1.0 put the upper half of the first checksum here.
+    heads: u32,
+}
+
+impl Digest {
+    /// That of the `tail` of a log that has this `end`.
+    fn of(salt: u64, tail: &[u8], end: Position) -> Self {
+        let places = (end - tail.len() as Position..).zip(tail.windows(HEAD_BYTES));
+        let heads = places.filter(|&(at, bytes)| Head::decode(salt, at, bytes).is_some());
+        let heads = heads.fold(0, |so_far, (_, bytes)| checksum(so_far, bytes));
+        Self { bytes: checksum(salt, tail) as u32, heads: heads as u32 }
+    }
 }
 
 impl Mark {
@@ -149,6 +169,13 @@ impl Anchor {
         })
     }
 
+    /// Where this log ended at its last sync, if it vouches for all up to there. Nothing beyond has been relied on.
+    pub(crate) fn vouched_end(&self, segments: &Segments) -> Result<Option<Position>> {
+        let mark = self.lock.mark().filter(|it| it.folder == folder_id(self.salt) && !it.is_left_behind);
+        let Some(Mark { end, tail, .. }) = mark else { return Ok(None) };
+        Ok(tail_of(segments, end)?.filter(|it| Digest::of(self.salt, it, end) == tail).map(|_| end))
+    }
+
     /// Judges a log that has been synced up to its `watermark` at least, and goes on to `end`. Follows it if it is whole.
     pub(crate) fn judge(
         &mut self,
@@ -161,18 +188,19 @@ impl Anchor {
         self.tail = segments.read(end - length, length as usize)?.or_fail().context("read", &segments.dir)?;
         self.tail.resize(length as usize, 0);
         let Some(mark) = self.lock.mark() else { return Ok(Verdict::Unknown) };
-        let mut tail = tail_of(segments, mark.end)?.map(|tail| checksum(self.salt, &tail));
-        // Damage that has touched no pledge says no more than what cannot be read.
+        let found = tail_of(segments, mark.end)?.map(|tail| Digest::of(self.salt, &tail, mark.end));
+        let mut is_same = found.map(|it| it.bytes == mark.tail.bytes);
+        // After damage that has touched no pledge, the heads can show that it is the same log, but not that it is another.
         let hashed = mark.end.saturating_sub(TAIL_BYTES as Position)..mark.end;
-        if tail != Some(mark.tail) && has_damage_in_no_pledge(hashed)? {
-            tail = None;
+        if is_same != Some(true) && has_damage_in_no_pledge(hashed)? {
+            is_same = found.filter(|it| it.heads != 0 && it.heads == mark.tail.heads).map(|_| true);
         }
         let is_of_folder = mark.folder == folder_id(self.salt);
-        Ok(match tail {
+        Ok(match is_same {
             _ if end < mark.end => Verdict::Old,
-            Some(tail) if tail != mark.tail => Verdict::Old,
+            Some(false) => Verdict::Old,
             None if !is_of_folder => Verdict::Old,
-            Some(_) if is_of_folder && watermark <= mark.end && !mark.is_left_behind => {
+            Some(true) if is_of_folder && watermark <= mark.end && !mark.is_left_behind => {
                 self.follows = true;
                 Verdict::Whole
             }
@@ -203,7 +231,7 @@ impl Anchor {
         if !self.follows {
             return Ok(());
         }
-        let tail = checksum(self.salt, &self.tail);
+        let tail = Digest::of(self.salt, &self.tail, end);
         let (has_voted, folder) = (self.has_voted, folder_id(self.salt));
         self.lock.write(Mark { end, tail, is_left_behind: !self.vouches, has_voted, folder })
     }

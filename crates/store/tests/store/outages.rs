@@ -483,6 +483,24 @@ fn a_spare_watermark_that_is_behind_hides_no_lost_vote_from_the_anchor() {
     }
 }
 
+/// Every other page is bad, and the last of those comes back.
+#[test]
+fn a_page_that_comes_back_is_seen_however_many_stay_bad() {
+    for count in [8, 40] {
+        let world = World::new(400, 1);
+        world.advance(&mut world.open(), 400);
+        let bad = Vec::from_iter((0..count).map(|page| (2 * page + 1) * PAGE_BYTES));
+        assert!(bad[count - 1] + 2 * PAGE_BYTES < world.log_bytes());
+        bad.iter().for_each(|&page| spoil(&world.segment(), page));
+        let unread = world.open().unread.unwrap();
+        heal(&world.path(""));
+        bad[..count - 1].iter().for_each(|&page| spoil(&world.segment(), page));
+        let is_seen = unread.is_any_back();
+        heal(&world.path(""));
+        assert!(is_seen, "one of {count} pages is back, and nothing sees it");
+    }
+}
+
 mod known_issues {
     use super::*;
 
@@ -495,25 +513,6 @@ mod known_issues {
             world.advance(&mut world.open(), height);
             let reads_more = during_outage(&world.path("log"), 3000..3001, || drop(world.try_open()));
             assert!(!reads_more, "a start at height {height} reads more");
-        }
-    }
-
-    /// Every other page is bad, and the last of those comes back.
-    #[test]
-    #[should_panic(expected = "one of 40 pages is back, and nothing sees it")]
-    fn a_page_that_comes_back_is_seen_however_many_stay_bad() {
-        for count in [8, 40] {
-            let world = World::new(400, 1);
-            world.advance(&mut world.open(), 400);
-            let bad = Vec::from_iter((0..count).map(|page| (2 * page + 1) * PAGE_BYTES));
-            assert!(bad[count - 1] + 2 * PAGE_BYTES < world.log_bytes());
-            bad.iter().for_each(|&page| spoil(&world.segment(), page));
-            let unread = world.open().unread.unwrap();
-            heal(&world.path(""));
-            bad[..count - 1].iter().for_each(|&page| spoil(&world.segment(), page));
-            let is_seen = unread.is_any_back();
-            heal(&world.path(""));
-            assert!(is_seen, "one of {count} pages is back, and nothing sees it");
         }
     }
 }
