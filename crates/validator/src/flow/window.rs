@@ -102,17 +102,24 @@ impl CongestionWindow {
             self.counted = (self.counted + 1.0).min(USUAL_BLOCKS);
             self.usual += (f64::from(transfers) - self.usual) / self.counted;
         }
-        if self.was_congested_within(now, self.slot / 2) {
-            return;
-        }
-        if self.brake < self.capacity.min(full) {
-            self.brake = (self.brake * 2.0).max(self.usual);
-        } else {
+        if self.release_brake(now, full) {
             self.brake = f64::INFINITY;
             self.capacity =
                 if self.capacity < full { self.capacity * (1.0 + self.growth) } else { f64::INFINITY };
             self.growth = (self.growth * ACCELERATION).min(GROWTH[1]);
         }
+    }
+
+    /// A block has come through in time. Says whether the brake had already ceased to limit it.
+    pub(super) fn release_brake(&mut self, now: Time, full: f64) -> bool {
+        if self.was_congested_within(now, self.slot / 2) {
+            return false;
+        }
+        let is_released = self.brake >= self.capacity.min(full);
+        if !is_released {
+            self.brake = (self.brake * 2.0).max(self.usual);
+        }
+        is_released
     }
 
     pub(super) fn was_congested_within(&self, now: Time, span: Duration) -> bool {
