@@ -1,5 +1,6 @@
 //! Which signatures are worth checking: only those that would give the pool a certificate that it lacks.
 
+use std::cmp::Reverse;
 use std::collections::{BTreeMap, VecDeque};
 
 use tidewater_chain::{Certificate, Claim, Committee, Slot, ValidatorId, Vote};
@@ -89,8 +90,12 @@ impl Inbox {
                 pool.votes.get(&claim.slot()).is_some_and(|votes| votes.is_checking(claim.vote()))
                     || self.checking.values().any(|&other| implies(other, claim))
             };
-            let next = queue.iter().position(|certificate| !under_way(certificate.claim));
-            if let Some(certificate) = next.and_then(|index| queue.remove(index)) {
+            // One who has been away finds a backlog, and the newest certificate makes the rest of it needless.
+            let lead =
+                |slot: Slot| if pool.is_open(slot) { 0 } else { slot.saturating_sub(pool.vote_floor()) };
+            let due = queue.iter().enumerate().filter(|(_, certificate)| !under_way(certificate.claim));
+            let next = due.min_by_key(|(_, certificate)| Reverse(lead(certificate.claim.slot())));
+            if let Some(certificate) = next.map(|(index, _)| index).and_then(|index| queue.remove(index)) {
                 self.checking.insert(from, certificate.claim);
                 checks.push(Check::certificate(from, certificate));
             }

@@ -3,7 +3,7 @@
 //! Whenever that does not go well, the blocks are fetched as if there were no snapshots.
 
 use rand::Rng;
-use tidewater_chain::{Height, Manifest, ValidatorId};
+use tidewater_chain::{Height, Manifest, SnapshotCertificate, ValidatorId, ValidatorSet};
 use tidewater_ledger::Ledger;
 use tidewater_snapshot::{Download, Fragment, Request, Work};
 
@@ -26,6 +26,8 @@ enum Stage {
 pub(super) struct Joiner {
     stage: Stage,
     next_ask: Time,
+    /// Who has attested to the snapshot that is being fetched. The others may have been away with us.
+    attesters: ValidatorSet,
 }
 
 impl Joiner {
@@ -73,28 +75,31 @@ impl Joiner {
         None
     }
 
-    /// `best` is of the highest certificate that has been verified.
-    pub(super) fn tick(&mut self, cx: &mut Context, view: View, best: Option<&Manifest>) {
+    /// `best` is the highest certificate that has been verified.
+    pub(super) fn tick(&mut self, cx: &mut Context, view: View, best: Option<&SnapshotCertificate>) {
         let (tip, finalized) = (view.ledger().tip(), view.votor().finalized().slot);
         // No fewer slots than blocks lie between.
         let may_be_far = cx.chain.timeline().distance(tip.slot, finalized) > longest_walk(cx, tip.height);
         let is_fetching = matches!(self.stage, Stage::Fetching(..));
         if (may_be_far || is_fetching) && cx.now >= self.next_ask {
             self.next_ask = cx.now + cx.timing.retry;
-            let known = best.map_or(0, |it| it.header.height).max(tip.height);
+            let known = best.map_or(0, SnapshotCertificate::height).max(tip.height);
             for peer in view.peers.draw_likely(cx, 1) {
                 cx.effects
                     .send(peer, Message::Snapshot(tidewater_snapshot::Message::WantCertificate(known + 1)));
             }
         }
         // Votor never looks below the ledger's tip, so it must have come that far.
-        if let Some(best) = best.filter(|it| it.header.slot <= finalized && self.prefers(cx, tip.height, it))
+        if let Some(SnapshotCertificate { manifest, attested }) = best
+            && manifest.header.slot <= finalized
+            && self.prefers(cx, tip.height, manifest)
         {
             let until = match self.stage {
                 Stage::Fetching(_, until) => until,
                 _ => cx.now + cx.timing.slot * cx.chain.snapshot_blocks() as u32,
             };
-            let download = Download::new(cx.now, *best, cx.timing.overdue);
+            self.attesters = cx.chain.committee(manifest.header.slot).ids_of(&attested.signers).collect();
+            let download = Download::new(cx.now, *manifest, cx.timing.overdue);
             self.stage = Stage::Fetching(Box::new(download), until);
             cx.effects.count(Counter::SnapshotsBegun, 1);
         }
@@ -103,7 +108,15 @@ impl Joiner {
                 self.stage = Stage::Idle
             }
             Stage::Fetching(download, _) => {
-                for (peer, request) in download.poll(cx.now, |count| view.peers.draw_likely(cx, count)) {
+                let (now, attesters) =
+                    (cx.now, view.peers.trusted_and_heard(cx.now).only(|it| self.attesters.contains(it)));
+                let has_attesters =
+                    now < download.moved_at() + cx.timing.overdue && !attesters.peers().is_empty();
+                let draw = |count| match has_attesters {
+                    true => attesters.draw(&mut cx.rng, count),
+                    false => view.peers.draw_likely(cx, count),
+                };
+                for (peer, request) in download.poll(now, draw) {
                     view.peers.presence().fastest_ping(peer).inspect(|&it| download.on_round_trip(peer, it));
                     cx.effects.send(peer, Message::Snapshot(tidewater_snapshot::Message::Want(request)));
                 }

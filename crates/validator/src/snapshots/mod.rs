@@ -184,7 +184,7 @@ impl Snapshots {
             self.is_checking = true;
             cx.effects.run(Job::Snapshot(work));
         }
-        self.joiner.tick(cx, view, self.best.as_ref().map(|it| &it.manifest));
+        self.joiner.tick(cx, view, self.best.as_ref());
     }
 
     /// Whatever this gives is for a height above the best certificate's.
