@@ -66,7 +66,7 @@ impl Executor {
     /// when a long stretch becomes final at once, everybody's is far behind for a moment, and nobody lacks anything.
     pub(super) fn trails_by_over(&self, cx: &Context, slots: Slot, votor: &Votor) -> bool {
         let from = cx.chain.timeline().back(votor.finalized().slot, slots);
-        self.ledger.tip().slot < from && !self.held.has_executed_certified_from(from)
+        cx.tip_slot < from && !self.held.has_executed_certified_from(from)
     }
 
     /// `window` is the one that is ready.

@@ -35,7 +35,7 @@ use crate::Forged;
 use crate::consensus::{Arriving, Consensus};
 use crate::context::Context;
 use crate::peers::Peers;
-use crate::policy::blocks::KEPT_SLOTS;
+use crate::policy::blocks::{KEPT_SLOTS, RECENT_SLOTS};
 
 /// What the other components need to know.
 #[derive(Debug)]
@@ -162,6 +162,11 @@ impl Blocks {
     /// See [`Executor::is_behind`].
     pub(crate) fn is_behind(&self, cx: &Context, votor: &Votor) -> bool {
         self.executor.is_behind(cx, votor)
+    }
+
+    /// Whether we have executed none of the latest final blocks.
+    pub(crate) fn lacks_recent(&self, cx: &Context, votor: &Votor) -> bool {
+        self.executor.trails_by_over(cx, RECENT_SLOTS, votor)
     }
 
     /// What the block of `slot` builds on, by the block or by its slices so far.

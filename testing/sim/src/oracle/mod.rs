@@ -156,6 +156,11 @@ impl<'a> Oracle<'a> {
         self.history.balance(address)
     }
 
+    #[cfg(test)]
+    pub(super) fn cast_by(&self, id: ValidatorId) -> impl Iterator<Item = tidewater_chain::Vote> {
+        self.ballots.cast_by(id)
+    }
+
     pub(super) fn on_issued(&mut self, batch: &Batch) {
         self.history.on_issued(batch);
     }
