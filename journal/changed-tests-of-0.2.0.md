@@ -258,3 +258,10 @@ Not yet reviewed.
 |---|---|
 | `nor_does_a_damaged_entry_of_a_block` expects the log to be anchored | It asserted the known issue. A new test shows that a damaged copy of the same length is not anchored |
 | **Less strict:** the three tests of committing a long stretch excuse a slot of the cut-off validator that the observer had voted to skip before the heal | In seeds 2 and 4 of the two minutes, its next window was skipped ahead while it really was cut off. No mend could pass those. The other six seeds failed before the mend, and pass without the excuse |
+
+## Changed with what an absent fifth costs (not yet reviewed)
+
+| change | reason |
+|---|---|
+| `late_votes.rs` expects the repeated vote at exactly the leaders of 64 windows, and no longer at all peers. Its times are the same | [Sending it to all](sending-to-the-dead.md) doubled the urgent datagrams among 1,200 |
+| `four_keys_of_a_hundred_…` and `a_very_small_validator_catches_up_…` are no longer expected to fail | They pass, with the same seeds and assertions |

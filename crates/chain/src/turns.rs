@@ -6,6 +6,10 @@ use std::sync::Arc;
 
 use crate::{Stake, ValidatorId};
 
+/// Each of those who ask counts for at least an equal part of this share of the stake, so a very small validator is not starved
+/// by a large one. It is also the most that any number of keys can gain together.
+const FLOORS: f64 = 0.05;
+
 /// A line for each validator. Those that keep theirs filled are served in proportion to their stakes, however often each
 /// asks and among however many keys a stake is split.
 ///
@@ -14,6 +18,8 @@ use crate::{Stake, ValidatorId};
 #[derive(Debug, Clone)]
 pub struct Turns<T> {
     stakes: Arc<[Stake]>,
+    /// [`FLOORS`] of their sum.
+    floors: f64,
     /// Of those that wait or are ahead.
     lines: BTreeMap<ValidatorId, Line<T>>,
     waiting: usize,
@@ -53,7 +59,8 @@ impl<T> Turns<T> {
     /// For validators with these `stakes`. Any other counts for the least that there can be.
     pub fn new(stakes: Arc<[Stake]>) -> Self {
         let places = vec![Place::default(); stakes.len()];
-        Self { stakes, lines: BTreeMap::new(), waiting: 0, clock: 0, places, has_overtaken: false }
+        let floors = FLOORS * stakes.iter().map(|&stake| stake as f64).sum::<f64>();
+        Self { stakes, floors, lines: BTreeMap::new(), waiting: 0, clock: 0, places, has_overtaken: false }
     }
 
     /// Whether nothing waits.
@@ -108,9 +115,11 @@ impl<T> Turns<T> {
 
     /// Notes that `peer` has been given something that costs so much.
     pub fn charge(&mut self, peer: ValidatorId, cost: usize) {
-        let line = self.line(peer);
-        line.lead += cost as f64 / line.stake as f64;
-        self.advance(cost as f64 / self.lines.values().map(|line| line.stake as f64).sum::<f64>());
+        let stake = self.line(peer).stake;
+        let floor = self.floors / self.lines.len() as f64;
+        let weight = |stake: Stake| floor.max(stake as f64);
+        self.line(peer).lead += cost as f64 / weight(stake);
+        self.advance(cost as f64 / self.lines.values().map(|line| weight(line.stake)).sum::<f64>());
     }
 
     /// Forgets who is ahead, unless something waits. For when there has been enough for all.

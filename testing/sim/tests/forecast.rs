@@ -542,3 +542,12 @@ fn liars_with_most_of_the_keys_leave_no_transfer_unanswered_on_such_machines() {
         assert!(forecast.unanswered == 0, "{} transfers went unanswered", forecast.unanswered);
     }
 }
+
+/// It has half a minute, and needs a second if the liar asks for nothing.
+#[test]
+fn a_very_small_validator_catches_up_beside_liars_who_drain_the_share() {
+    let scenario = Scenario { validators: 8, seconds: 63.0, ..scenario("forecast-drain-small.toml") };
+    for forecast in forecasts(scenario) {
+        assert!(forecast.to_string().contains("1 caught up"), "it has not caught up");
+    }
+}

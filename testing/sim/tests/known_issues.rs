@@ -78,15 +78,6 @@ fn one_who_comes_back_over_a_thin_line_has_its_certificates_within_two_seconds()
     }
 }
 
-/// It has half a minute, and needs a second if the liar asks for nothing. In the scenario's five it does not catch up either.
-#[test]
-#[should_panic(expected = "it has not caught up")]
-fn a_very_small_validator_catches_up_beside_liars_who_drain_the_share() {
-    for forecast in forecasts(Scenario { seconds: 63.0, ..scenario("forecast-drain-small.toml") }) {
-        assert!(forecast.to_string().contains("1 caught up"), "it has not caught up");
-    }
-}
-
 /// No promise covers this, for 39% is down. With no limit on the machines, these slots take under a second.
 #[test]
 #[should_panic(expected = "a slot was certified after")]

@@ -2,8 +2,8 @@
 //! vote to all, which among 1,200 validators is 6,000 datagrams a second each way.
 //!
 //! A slot's collectors are the leaders of its window and the next few dozen. So they are drawn by stake, and whoever is
-//! about to lead has been hearing from everyone. Nothing rests on them: a vote that has not done its work in time goes
-//! to all after all, and once a slot is past its deadline every vote does.
+//! about to lead has been hearing from everyone. Finality does not rest on them: a vote that has not done its work in time
+//! goes to all after all, and once a slot is past its deadline every vote does.
 
 use std::sync::Arc;
 
@@ -13,7 +13,7 @@ use super::outlook::Outlook;
 use crate::context::Context;
 use crate::peers::Peers;
 use crate::policy::consensus::{
-    BUNDLE_STAGGER_SLOTS, BUNDLED_SLOTS, CERTIFICATE_COPIES, SEAL_COPIES, SURE_COPIES,
+    BUNDLE_COLLECTORS, BUNDLE_STAGGER_SLOTS, BUNDLED_SLOTS, CERTIFICATE_COPIES, SEAL_COPIES, SURE_COPIES,
 };
 use crate::{Message, Recipients, Time};
 
@@ -46,14 +46,27 @@ impl Collectors {
         true
     }
 
-    /// The votes that must now go to all.
-    pub(super) fn take_overdue(&mut self, cx: &Context, outlook: Outlook) -> Vec<SignedVote> {
+    /// Returns the votes that must now go to all. Those that only a one-round certificate lacks go to more collectors instead.
+    pub(super) fn take_overdue(
+        &mut self,
+        cx: &mut Context,
+        peers: &Peers,
+        outlook: Outlook,
+    ) -> Vec<SignedVote> {
         self.entrusted.retain(|(_, signed)| !has_done_its_work(outlook, signed.vote));
         let is_due = self.entrusted.iter().any(|&(at, signed)| is_overdue(cx, outlook, at, signed.vote));
         let leaving = self.entrusted.extract_if(.., |&mut (at, signed)| {
             is_due && (can_wait(cx, outlook, signed.vote) || is_overdue(cx, outlook, at, signed.vote))
         });
-        leaving.map(|(_, signed)| signed).collect()
+        let votes = Vec::from_iter(leaving.map(|(_, signed)| signed));
+        match votes.first().filter(|_| votes.iter().all(|it| can_wait(cx, outlook, it.vote))) {
+            Some(first) => {
+                let to = cx.coming_leaders(first.vote.slot(), BUNDLE_COLLECTORS).collect();
+                cx.effects.send_all(Recipients::Many(in_order(peers, &to)), Message::votes(&votes));
+                Vec::new()
+            }
+            None => votes,
+        }
     }
 }
 

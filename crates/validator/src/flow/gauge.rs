@@ -27,12 +27,14 @@ struct Link {
     arrived: f32,
     lost: f32,
     usual_loss: f32,
+    /// The mean of the loss squared, in which a short heavy loss outweighs a steady light one.
+    usual_square: f32,
 }
 
 #[derive(Debug, Default)]
 pub(super) struct Gauge {
     links: Vec<Link>,
-    /// The peers, by falling usual loss.
+    /// The peers, by falling `usual_square`.
     worst_first: Vec<ValidatorId>,
     read_at: Time,
 }
@@ -69,10 +71,11 @@ impl Gauge {
             heard += weight;
             excess += weight * (loss - 2.0 * link.usual_loss);
             link.usual_loss += learned * evidence * (loss - link.usual_loss).min(STEEPEST_PULL);
+            link.usual_square += learned * evidence * (loss * loss - link.usual_square);
             (link.arrived, link.lost) = (link.arrived * kept, link.lost * kept);
         }
-        let usual_loss = |peer: &ValidatorId| self.links[usize::from(*peer)].usual_loss;
-        self.worst_first.sort_by(|one, other| usual_loss(other).total_cmp(&usual_loss(one)));
+        let rank = |peer: &ValidatorId| self.links[usize::from(*peer)].usual_square;
+        self.worst_first.sort_by(|one, other| rank(other).total_cmp(&rank(one)));
         (excess / heard.max(least_heard)).max(0.0).into()
     }
 }

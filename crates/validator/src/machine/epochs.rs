@@ -128,7 +128,10 @@ impl Validator {
             }
         }
         if !is_peer {
-        } else if self.is_early(from, epoch, &message) {
+            return;
+        }
+        self.peers.on_contact(self.cx.now, from);
+        if self.is_early(from, epoch, &message) {
             if self.crossing.early.len() == EARLY_MESSAGES {
                 self.crossing.early.pop_front();
             }

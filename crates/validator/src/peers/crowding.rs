@@ -53,12 +53,16 @@ impl Crowding {
     /// Takes a pong that was so much `late`r than the way to its sender explains.
     pub(super) fn on_pong(&mut self, cx: &Context, committee: &Committee, peer: ValidatorId, late: Duration) {
         let timing = &cx.timing;
+        let is_late = late > timing.jitter;
+        let side = if is_late { &mut self.poll.late } else { &mut self.poll.on_time };
+        // A peer is late only once in a poll, or a few keys could keep their pongs the latest.
+        if !side.add(peer, committee.stake(peer), late) && is_late {
+            return;
+        }
         // Where few are left to answer, those who have gone would keep their places for ever.
         self.latest.retain(|&(other, _, at)| other != peer && cx.now < at + timing.remeasure);
         self.latest.truncate(LATEST_PONGS - 1);
         self.latest.push_front((peer, late, cx.now));
-        let side = if late > timing.jitter { &mut self.poll.late } else { &mut self.poll.on_time };
-        side.add(peer, committee.stake(peer), late);
         if committee.reaches(self.poll.on_time.stake, quorum::SOME_HONEST) {
             (self.polled, self.poll) = (Duration::ZERO, Poll::default());
         } else if committee.reaches(self.poll.late.stake, quorum::SOME_ALIVE) {
@@ -68,11 +72,13 @@ impl Crowding {
 }
 
 impl Side {
-    fn add(&mut self, peer: ValidatorId, stake: Stake, late: Duration) {
-        if self.peers.insert(peer) {
+    fn add(&mut self, peer: ValidatorId, stake: Stake, late: Duration) -> bool {
+        let is_new = self.peers.insert(peer);
+        if is_new {
             self.stake += stake;
             self.answers.push((late, stake));
         }
+        is_new
     }
 
     /// By stake. Liars may be nearly half of those who are late, and the median would be theirs to choose.

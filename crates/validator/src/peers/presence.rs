@@ -11,6 +11,9 @@ use crate::policy::peers::ROUND_TRIP_LIFE;
 #[derive(Debug, Clone, Copy, Default)]
 struct Peer {
     heard_at: Option<Time>,
+    /// When there was last any sign of it, voting or not, and when we first pinged it after that.
+    contact_at: Time,
+    probed_at: Option<Time>,
     /// From which slot it last said that it would be back, and when.
     returning: Option<(Slot, Time)>,
     round_trip: Option<(Duration, Time)>,
@@ -43,7 +46,24 @@ impl Presence {
         self.peers.resize(self.peers.len().max(validators), Peer::default());
     }
 
+    pub(super) fn on_contact(&mut self, now: Time, peer: ValidatorId) {
+        let peer = &mut self.peers[usize::from(peer)];
+        (peer.contact_at, peer.probed_at) = (now, None);
+    }
+
+    /// Whether `peer` has been silent for so long that it should be pinged out of turn.
+    pub(super) fn is_out_of_contact(&self, now: Time, peer: ValidatorId) -> bool {
+        now >= self.peers[usize::from(peer)].contact_at + self.timing.remeasure
+    }
+
+    /// Whether several pings have brought no sign of `peer`.
+    pub(super) fn is_down(&self, now: Time, peer: ValidatorId) -> bool {
+        let Peer { contact_at, probed_at, .. } = self.peers[usize::from(peer)];
+        probed_at.is_some_and(|at| now >= at.max(contact_at + self.timing.remeasure) + self.timing.stall)
+    }
+
     pub(super) fn hear(&mut self, now: Time, peer: ValidatorId) {
+        self.on_contact(now, peer);
         let peer = &mut self.peers[usize::from(peer)];
         // One that has been away could not have answered.
         if peer.heard_at.replace(now).is_none_or(|at| now >= at + self.timing.unheard / 2) {
@@ -129,13 +149,15 @@ impl Presence {
 
     /// Whether to ping `peer` now.
     pub(super) fn start_ping(&mut self, now: Time, peer: ValidatorId) -> bool {
+        let is_in_doubt = !self.is_measured(peer) || self.is_out_of_contact(now, peer);
+        let is_urgent = is_in_doubt && !self.is_down(now, peer);
+        let wait = if is_urgent { self.timing.longest_round_trip } else { self.timing.remeasure };
         let peer = &mut self.peers[usize::from(peer)];
-        let wait =
-            if peer.round_trip.is_some() { self.timing.remeasure } else { self.timing.longest_round_trip };
         let due = peer.pinged_at.is_none_or(|at| now >= at + wait);
         if due {
             peer.pinged_at = Some(now);
             peer.unanswered_since.get_or_insert(now);
+            peer.probed_at.get_or_insert(now);
         }
         due
     }

@@ -187,23 +187,41 @@ fn pings_that_were_lost_in_a_partition_do_not_make_us_unheard_when_it_heals() {
     assert!(is_unheard_after(&mut bench, Duration::from_secs(1), 12));
 }
 
-mod known_issues {
-    use super::*;
-
-    /// The heal comes after a queue. Four liars repeat their late pongs after each honest one, until 19% has been on time.
-    #[test]
-    #[should_panic(expected = "four keys keep the queue")]
-    fn four_keys_of_a_hundred_cannot_hide_the_end_of_a_queue() {
-        let mut bench = measured();
-        let old = bench.peers.stamp(bench.cx.now);
-        assert_eq!(queue_after(&mut bench, 1..100, 5_000), 1_200);
-        let stamp = bench.peers.stamp(bench.cx.now);
-        bench.wait(Duration::from_millis(100));
-        for honest in 5..24 {
-            bench.peers.on_pong(&bench.cx, honest, stamp, false);
-            (1..5).for_each(|liar| bench.peers.on_pong(&bench.cx, liar, old, false));
-        }
-        bench.peers.survey(&mut bench.cx);
-        assert_eq!(bench.cx.queue, Duration::ZERO, "four keys keep the queue");
+/// The heal comes after a queue. Four liars repeat their late pongs after each honest one, until 19% has been on time.
+#[test]
+fn four_keys_of_a_hundred_cannot_hide_the_end_of_a_queue() {
+    let mut bench = measured();
+    let old = bench.peers.stamp(bench.cx.now);
+    assert_eq!(queue_after(&mut bench, 1..100, 5_000), 1_200);
+    let stamp = bench.peers.stamp(bench.cx.now);
+    bench.wait(Duration::from_millis(100));
+    for honest in 5..24 {
+        bench.peers.on_pong(&bench.cx, honest, stamp, false);
+        (1..5).for_each(|liar| bench.peers.on_pong(&bench.cx, liar, old, false));
     }
+    bench.peers.survey(&mut bench.cx);
+    assert_eq!(bench.cx.queue, Duration::ZERO, "four keys keep the queue");
+}
+
+#[test]
+fn a_large_committee_sends_nothing_to_peers_that_answer_no_pings_unless_they_are_too_many() {
+    let reached = |validators: u16, running: u16| {
+        let Bench { mut cx, mut peers, .. } = Bench::new(&vec![1; validators.into()]);
+        let mut commands = Vec::new();
+        while cx.now < Time::from_millis(8_000) {
+            cx.now += cx.timing.tick;
+            peers.survey(&mut cx);
+            peers.measure_in_turn(&mut cx);
+            cx.effects.drain_into(&mut commands);
+            for command in commands.drain(..) {
+                let Command::Send { to, .. } = command else { continue };
+                to.as_slice().iter().filter(|&&it| it < running).for_each(|&it| peers.on_contact(cx.now, it));
+            }
+        }
+        let before = peers.reachable(&cx).count();
+        peers.on_contact(cx.now, validators - 1);
+        [before, peers.reachable(&cx).count()]
+    };
+    assert_eq!(reached(300, 240), [239, 240]);
+    assert_eq!([reached(300, 170), reached(100, 80)], [[299; 2], [99; 2]]);
 }
