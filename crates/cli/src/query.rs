@@ -8,6 +8,7 @@ use tidewater_chain::{Address, TransferId};
 
 use crate::connection::Connection;
 use crate::files;
+use crate::money::shown;
 use crate::output::{Output, spinner};
 use crate::transfer::{default_receipt_path, show_receipt};
 
@@ -53,13 +54,19 @@ impl Balance {
                 "the latest snapshot is of height {height}; ask again in a minute"
             );
             let answer = json!({ "address": address, "balance": balance.to_string(), "height": height, "proof": proof });
-            return out.show(&format!("{balance} at height {height}, proven"), &answer);
+            return out.show(
+                &format!("{} at height {height}, proven", shown(balance, client.chain().currency())),
+                &answer,
+            );
         }
         let account = match self.min_height {
             Some(height) => client.balance_since(&self.address, height).await?,
             None => client.balance(&self.address).await.context(NOT_CURRENT)?,
         };
-        out.show(&format!("{} at height {}", account.balance, account.height), &json!(account))
+        out.show(
+            &format!("{} at height {}", shown(account.balance, client.chain().currency()), account.height),
+            &json!(account),
+        )
     }
 }
 

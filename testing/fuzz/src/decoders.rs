@@ -62,6 +62,7 @@ pub fn json(bytes: &[u8]) -> bool {
         parse::<api::SlotStatus>(bytes).is_some(),
         parse::<api::FinalBlock>(bytes).is_some(),
         parse::<api::WatchPage>(bytes).is_some(),
+        parse::<api::EpochsPage>(bytes).is_some(),
         parse::<api::Leaps>(bytes).is_some(),
         parse::<api::Account>(bytes).is_some(),
         parse::<api::Validators>(bytes).is_some(),
@@ -117,6 +118,14 @@ pub fn proposal(bytes: &[u8]) -> bool {
         parse::<EpochChangeProof>(bytes).map(|it| chain.extend_on_trust(it)).is_some(),
     ];
     parsed.contains(&true)
+}
+
+/// An amount that a person has typed. What is shown for it reads as the same.
+pub fn amount(bytes: &[u8]) -> bool {
+    let dollars = tidewater_chain::Currency::new("USD", 2).expect("that is a currency");
+    let read = |text: &str| tidewater_chain::parse_amount(text, Some(dollars)).ok();
+    let units = str::from_utf8(bytes).ok().and_then(read);
+    units.inspect(|&units| assert_eq!(read(&dollars.format(units.into())), Some(units))).is_some()
 }
 
 /// A block in its binary form.

@@ -72,7 +72,18 @@ pub(crate) fn json(accepts: fn(&[u8]) -> bool) -> Vec<Vec<u8>> {
 pub(crate) fn genesis() -> Vec<Vec<u8>> {
     let mut steep = TestChain::new(&[1 << 52, 1]).chain.genesis().clone();
     steep.parameters.relay_cap_percent = Some(100);
-    [vectors()["genesis"].take(), json!(steep)].map(|genesis| genesis.to_string().into_bytes()).into()
+    let mut priced = json!(steep);
+    (priced["protocol"], priced["settings"]) =
+        (json!(2), vectors()["genesis_settings"][0]["settings"].take());
+    [vectors()["genesis"].take(), json!(steep), priced].map(|genesis| genesis.to_string().into_bytes()).into()
+}
+
+pub(crate) fn amounts() -> Vec<Vec<u8>> {
+    objects(&vectors()["amounts"])
+        .into_iter()
+        .filter(|case| case["units"].is_string())
+        .filter_map(|case| Some(case["text"].as_str()?.into()))
+        .collect()
 }
 
 pub(crate) fn epochs() -> Vec<Vec<u8>> {

@@ -5,7 +5,7 @@ use std::sync::Arc;
 use tidewater_api::Position;
 use tidewater_chain::testing::{TestChain, entry};
 use tidewater_chain::{Chain, Change, Member};
-use tidewater_client::{Client, Epochs, Error, Fault, MemoryError};
+use tidewater_client::{Client, Epochs, Error, Fault, MemoryError, Timing};
 
 use crate::fake::Conduct;
 use crate::harness::{Stage, shop};
@@ -139,4 +139,15 @@ async fn with_a_trusted_hash_it_passes_no_barrier_below_that_epoch() {
     stage.status_when("it has the old epoch", |it| it.height == epoch.first_height - 1).await;
     tokio::time::sleep(std::time::Duration::from_secs(1)).await;
     assert!(stage.endpoint().barrier().await.is_err() && stage.client().balance(&shop()).await.is_err());
+}
+
+#[tokio::test]
+async fn a_snapshot_of_a_retired_committee_proves_no_current_balance() {
+    let stage = founded();
+    admit(&stage, 7);
+    let wanted = stage.world.test.chain.latest_epoch().first_height;
+    let client = client_of(&fresh(&stage).into(), &stage, Conduct::Emptying(wanted - 1)).await;
+    let impatient = Timing { submit: std::time::Duration::ZERO, ..Timing::of(client.chain()) };
+    let outcome = client.with_timing(impatient).proven_balance(&shop()).await;
+    assert_eq!(fault(outcome), Fault::Behind { height: wanted - 1, wanted });
 }
