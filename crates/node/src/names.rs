@@ -15,6 +15,8 @@ use tidewater_net::canonical;
 const START_PATIENCE: Duration = Duration::from_secs(1);
 /// Between two lookups, so that a thousand do not overrun the name server.
 const LOOKUP_GAP: Duration = Duration::from_millis(1);
+/// Of the names that nothing waits for, so many are looked up at a time.
+const LOOKUPS_AT_ONCE: usize = 64;
 
 pub(crate) struct Names {
     /// Each validator's `host:port`.
@@ -23,12 +25,14 @@ pub(crate) struct Names {
     prefers_ipv6: bool,
     resolver: fn(&str) -> Vec<SocketAddr>,
     lookups: BTreeMap<ValidatorId, JoinHandle<Vec<SocketAddr>>>,
+    /// The names that the start has left for later.
+    deferred: Vec<ValidatorId>,
 }
 
 impl Names {
     pub(crate) fn new(hosts: Vec<String>, prefers_ipv6: bool) -> Self {
         let resolver = |host: &str| host.to_socket_addrs().into_iter().flatten().collect();
-        Self { hosts, prefers_ipv6, resolver, lookups: BTreeMap::new() }
+        Self { hosts, prefers_ipv6, resolver, lookups: BTreeMap::new(), deferred: Vec::new() }
     }
 
     /// One validator's addresses, however long that takes.
@@ -36,16 +40,29 @@ impl Names {
         self.choose((self.resolver)(&self.hosts[usize::from(validator)]))
     }
 
-    /// The addresses of all whose names resolve in time.
-    pub(crate) fn resolve_all(&mut self) -> BTreeMap<ValidatorId, Vec<SocketAddr>> {
+    /// The addresses of all whose names resolve in time. A thousand take over a second, so those that `can_wait` do, unless they are few.
+    pub(crate) fn resolve_all(
+        &mut self,
+        can_wait: impl Fn(ValidatorId) -> bool,
+    ) -> BTreeMap<ValidatorId, Vec<SocketAddr>> {
         let (named, numbered): (Vec<_>, _) =
             (0..self.hosts.len() as ValidatorId).partition(|&id| self.is_named(id));
-        named.into_iter().for_each(|id| self.look_up(id));
+        let (deferred, needed): (_, Vec<_>) = named.into_iter().partition(|&id| can_wait(id));
+        needed.into_iter().for_each(|id| self.look_up(id));
+        self.deferred = deferred;
+        if self.deferred.len() <= LOOKUPS_AT_ONCE {
+            self.look_up_deferred();
+        }
         let began = Instant::now();
         while began.elapsed() < START_PATIENCE && !self.lookups.values().all(JoinHandle::is_finished) {
             thread::sleep(LOOKUP_GAP);
         }
         self.take_answers().into_iter().chain(numbered.into_iter().map(|id| (id, self.resolve(id)))).collect()
+    }
+
+    pub(crate) fn look_up_deferred(&mut self) {
+        let next = self.deferred.split_off(self.deferred.len().saturating_sub(LOOKUPS_AT_ONCE));
+        next.into_iter().for_each(|id| self.look_up(id));
     }
 
     /// Takes the `host` of an index that is known, or is the next. Gives its address if that takes no lookup.
@@ -104,6 +121,19 @@ mod tests {
     use super::*;
 
     #[test]
+    fn a_large_committee_starts_without_the_names_that_can_wait_and_gets_them_later() {
+        let resolver = |_: &str| vec![([192, 0, 2, 1], 1).into()];
+        let mut names = Names { resolver, ..Names::new(vec!["peer:1".to_owned(); 200], false) };
+        let mut found = names.resolve_all(|id| id > 0);
+        assert!(found.keys().chain(names.lookups.keys()).eq(&[0]));
+        while found.len() < 200 {
+            names.look_up_deferred();
+            assert!(!names.lookups.is_empty(), "a name is never looked up");
+            found.extend(names.take_answers());
+        }
+    }
+
+    #[test]
     fn names_that_do_not_resolve_hold_up_neither_a_start_nor_the_others() {
         static SILENCE: RwLock<()> = RwLock::new(());
         let resolver = |host: &str| {
@@ -114,7 +144,7 @@ mod tests {
         let mut names =
             Names { resolver, ..Names::new(hosts.into_iter().map(String::from).collect(), false) };
         let silence = SILENCE.write();
-        let mut found = names.resolve_all();
+        let mut found = names.resolve_all(|_| false);
         let mut await_answers = |count| {
             while found.len() < count {
                 found.extend(names.take_answers());

@@ -95,13 +95,16 @@ impl Peers {
         let prefers_ipv6 =
             listen.is_ipv6() && (!listen.ip().is_unspecified() || ours.host().starts_with('['));
         let mut names = Names::new(listings.iter().map(Listing::host).collect(), prefers_ipv6);
-        let mut found = names.resolve_all();
+        let sightings = Sightings::recall(&config.data_dir);
+        let mut found =
+            names.resolve_all(|id| sightings.contains(id) && listings[usize::from(id)].moved.is_none());
         let mut peers = Vec::from_iter((0..).zip(&listings).map(|(id, listing)| {
             // What we announce as our own address is fixed at the start, so that name is waited for.
             let awaited = || (listing.moved.is_some() && id == me).then(|| names.resolve(id));
             listing.peer(id, roster, found.remove(&id).or_else(awaited).unwrap_or_default())
         }));
-        let (own_key, sightings) = (ours.entry.link_key.0, Sightings::recall(&config.data_dir, &mut peers));
+        sightings.add_to(&mut peers);
+        let own_key = ours.entry.link_key.0;
         (Self { chain: chain.clone(), me, own_key, moved: config.moved.clone(), names, sightings }, peers)
     }
 
@@ -114,6 +117,7 @@ impl Peers {
                 Err(RecvTimeoutError::Timeout) => {}
                 Err(RecvTimeoutError::Disconnected) => return Ok(()),
             }
+            self.names.look_up_deferred();
             self.names
                 .take_answers()
                 .into_iter()
