@@ -31,7 +31,7 @@ mod votor;
 use tidewater_chain::{BlockId, Certificate, Evidence, Finality, SignedVote, ValidatorId, Verified};
 
 pub use check::{Check, Checked};
-pub use pool::SLOTS_KEPT_BELOW_READY;
+pub use pool::{SLOTS_KEPT_BELOW_FINAL, SLOTS_KEPT_BELOW_READY};
 pub use votor::Votor;
 
 /// How many windows beyond [`Votor::ready_window`] a validator may vote to skip. It casts no other vote beyond

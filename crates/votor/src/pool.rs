@@ -11,7 +11,7 @@ use crate::votes::SlotVotes;
 
 /// How far below the highest final slot we go on counting, so that late votes can still make a one-round
 /// certificate.
-const SLOTS_KEPT_BELOW_FINAL: u64 = 16;
+pub const SLOTS_KEPT_BELOW_FINAL: u64 = 16;
 
 /// How far below the ready window votes are kept while nothing finalizes. The certificates that got us past those
 /// slots get every other validator past them too. Nor does the chain ever need another certificate there, to go round a

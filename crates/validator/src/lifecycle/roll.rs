@@ -96,6 +96,10 @@ impl Roll {
             .sum()
     }
 
+    pub(super) fn standing(&self, peer: ValidatorId) -> Standing {
+        self.peers[usize::from(peer)].standing
+    }
+
     pub(super) fn unheard(&self) -> Vec<ValidatorId> {
         let unheard = (0..).zip(&self.peers).filter(|(_, peer)| peer.standing == Standing::Unheard);
         unheard.map(|(id, _)| id).filter(|&id| id != self.me).collect()
