@@ -48,6 +48,8 @@ pub(crate) enum Output {
     Header { block: BlockId, parent: BlockId },
     /// The block is valid, and in the log with its ancestors.
     Executed { block: BlockId, parent: BlockId },
+    /// The leader has signed slices of two blocks for this slot.
+    Equivocation(Slot),
     /// This peer sent something forged.
     Forger(ValidatorId),
 }
@@ -85,7 +87,10 @@ impl Blocks {
         while let Some(finding) = self.receiver.poll() {
             match finding {
                 Finding::Rebuilding(slot) => self.executor.on_rebuilding(slot),
-                Finding::Equivocation(slot) => self.executor.on_equivocation(slot),
+                Finding::Equivocation(slot) => {
+                    self.executor.on_equivocation(slot);
+                    return Some(Output::Equivocation(slot));
+                }
                 Finding::Forger(peer) => return Some(Output::Forger(peer)),
             }
         }
