@@ -34,6 +34,7 @@ mod second_absence;
 mod second_word;
 mod skipping_ahead;
 mod spent_heights;
+mod stragglers;
 mod stutter;
 mod thin_archive;
 mod unseen_heal;
