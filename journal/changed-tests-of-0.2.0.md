@@ -256,6 +256,8 @@ Not yet reviewed.
 
 | change | reason |
 |---|---|
+| `one_that_has_just_resumed_tells_a_straggler_that_it_is_starting` has 6.4 s, not 1.6 | [The rule has changed.](coming-back.md) A new test has its new condition |
+| `a_leader_whose_ledger_stays_far_behind_…` makes one more call, and `those_who_have_moved_find_each_other_…` waits for the new address in the file | The lag is now an input, and the file now holds every peer. Their assertions are the same |
 | `nor_does_a_damaged_entry_of_a_block` expects the log to be anchored | It asserted the known issue. A new test shows that a damaged copy of the same length is not anchored |
 | **Less strict:** the three tests of committing a long stretch excuse a slot of the cut-off validator that the observer had voted to skip before the heal | In seeds 2 and 4 of the two minutes, its next window was skipped ahead while it really was cut off. No mend could pass those. The other six seeds failed before the mend, and pass without the excuse |
 

@@ -1,66 +1,49 @@
-# Coming back without a storm
+# Where the time goes after a restart, a pause or a partition
 
-When 240 of 1,200 real validators returned, repair was refused 3,067,277 times for 9,374 blocks, 26 did not vote again during the run, and each link took about 50 datagrams. Nothing below has been run among 1,200 since.
+## The problem
 
-## What the records of that run show
+B5 asks for every slot within 2 s of a heal, and broke in four scenarios. In `relapse`, thousands of transfers expired. Among 1,200 that were all killed, the first block took about 3.5 s, and the last validator voted after 47 s.
+We traced one run of each. Runs on one machine had three cores, beside other work, so they tell causes better than times.
 
-- **17 of the 26 were in a congestion collapse.** They had fetched one block or none. Three machines were still receiving 70,000 to 100,000 datagrams a second half a minute after the load had ended.
-  A fetch asked for 480 segments at once, gave each 200 ms, ignored what came later, and asked again. On a machine whose queue was longer than that, no segment ever counted. The other nine had fetched their blocks, but late.
-- **The refusals** came of asking one source for 64 segments at once, when its share served 5 in the 100 ms that it let them wait.
-- **The worst second was not a burst of the returned.** Their votes shorten the voting only from 34 s on, and it came at 30 s. The leader of slots 149 to 152 had never been down. It was on a slow machine, and a collector.
-  Its blocks took twice as long to spread, and its last was skipped. Four nearly full blocks followed, and those doubled the traffic. The other skipped leader had returned. We did not find why it lost its window.
-- **`forged`.** The stamp of a welcome covers the hello that it answers. So a late welcome for a hello that had since been replaced failed its check. It now counts as `unsolicited`, for the two cannot be told apart.
+## What each trace showed
 
-## Downloads
-
-`scenarios/forecast-return-storm.toml` shows the storm among 150. Five of the 30 who return have thin lines, which stand for slow machines. One seed each:
-
-| | refusals | caught up | median, longest |
-|---|---|---|---|
-| before | 372,349 | 27 of 30 | 12.4 s, never |
-| a pacer with a target of 60 ms, and more sources only for the first block | 5,278 | 20 of 30 | 14.1 s, never |
-| a target of 120 ms; more sources for every slow block; a source is kept over one lost segment | 11,682 | 30 of 30 | 8.7 s, 19.1 s |
-
-The first attempt was too timid: each source fell to one segment a round trip, and the last blocks crawled while the line was idle. The three changes of the last row were not measured apart.
-What landed also sheds a queue in proportion to its length, where that row shed at most half a window. Among 50, with ten who return, that code had 2,368 refusals for 129,550 before, and all ten caught up, for nine before.
-The scenario's p99 is 2,223 ms in every row, and comes of the deaths, not of the return.
-
-A source that is first timed through our own queue hides it, so the pacer takes its base from the pings. We rejected subtracting the estimated queue instead: a wrong estimate would pass to every new source, and never end.
-
-The source's budget used to follow ping jitter and demand. It now follows how full its latest blocks are. Forecasts of seeds 7311 to 7313, with both changes together:
-
-| scenario | before | after |
+| case | where the time went | change |
 |---|---|---|
-| `thin-return`: the slowest certificate, ms | 3,207; 3,293; 3,095 | 1,539; 1,684; 1,680 |
-| `cut-off-region`: the same | 2,221; 2,360; 3,468 | 2,238; 2,487; 2,610 |
-| `forecast-drain`, two seeds: the last to catch up, ms | 7,880; 6,749 | 3,264; 3,134 |
-| `repair-storm`: p99, ms | 883; 1,351; 1,185 | the same |
-| `forecast-choke`: p99, ms | 1,547; 1,661; 1,583 | the same |
+| 1,200 restart | No datagram left for 1.3 s. A start looked up every name, a millisecond apart | A restart goes by where peers last answered, and looks those names up afterwards. With up to 64 names it still waits for them |
+| | 27 validators started 1 to 4 s late. Their peers said "starting" for only 1.6 s, so most sat out a fence, and voted 16 to 20 s after the first had started | Peers say so for 16 slots' time, but only to one whose log ends no later than the window in which they resumed. The asker keeps that finding while it catches up |
+| | Three on one machine took over 30 s to fetch a dozen blocks | None here. It looks like the download's pacer |
+| `pauses` | 1.6 s went on checking old certificates in their order | Of a peer's certificates beyond the horizon, the newest is checked first |
+| `pauses`, and seed 481000289 | A snapshot was asked of a peer that had been away too. It kept silent, which cost 660 ms for a tier of the tree | Its attesters are asked first, and one that lacks it says so |
+| `split` | A leader equivocated, and then led two more windows, of 0.75 s each | It is suspected until that slot is settled, so the pre-vote skips them |
+| `kill-all` | 0.9 s of replay, by eleven processes on three cores, at 1.8 µs a transfer. Links and hellos took 0.4 s, and the next block 0.5 s | None. Hashing is under a third of the replay, and the ids are needed anyway |
+| `cut-off` | 0.2 s to hear of finality, 0.6 s for proofs and headers, 1.6 s for 16 MB in slow start, and 0.8 s for one block that came late | None. At 300 ms a round trip, seven round trips already exceed 2 s |
 
-We took `thin-return` for mended on those three seeds, which was wrong: 2 of its test's 24 missed on an early build, and 7 on a later one, with up to 2,286 ms. The first window alone fills that line for half a second. With a first window of 24 requests in place of 64 (`ALL_SOURCES`), only 1 seed missed.
-But the slowest outcome of `cut-off-region` then went from 2,684, 1,949, 2,536, 2,859 and 1,983 ms to 2,808, 2,117, 2,690, 2,530 and 2,855. Wide lines are the usual case, so 64 stayed.
+Skipping a convicted leader for good was not built. An honest validator that was once rolled back would never lead again, and the liars of our tests would lead only once.
 
-Attacked afterwards, the pacer took ways that had become 300 ms longer for a queue, and stayed at its least window: 20 blocks took 26 s. It now leaves out a delay that stays while it asks for next to nothing, and they take 6.8 s.
+## `relapse`
 
-The race for a block that a vote waits for is not paced. **The archive still has a downloader and budgets of its own.** Its pace decides whether blocks outlive disks that fail in turn, and that was not measured anew.
+Only a final block lifted the brake of a stall, and since the new congestion control that brake begins at the usual block, not at the limit. Two wasted windows put it on.
+So the 64 slots of the next stretch that may hold transfers held 272 each, while a backlog waited. A window that ends notarized and unopposed now lifts it too.
 
-**A follower** that reads dropped blocks waited a round trip for each stripe, and several for each volume, for nothing was fetched before it was asked for. The archivist now reads three stripes and a volume ahead.
-That is from reading the code, and from a simulated reader. No real follower was timed. Reading ahead while short of room starved the stripe that was needed, so it is off then.
+The count depends mostly on how long the liar's stretches happen to be. The build that lost about 5,000 in the audit lost 928 in our run.
+In forecasts of seeds 1 to 16, 0.1.0 left transfers unanswered in 13, and the build before this change in one. So we could not show a regression, only this cause.
 
-## Links
+## Committing a long stretch
 
-A link needs ten datagrams: a hello, a welcome, and each way a probe, an ack, a gauge and its answer. The rest were repeats. The first came after 100 ms, which is less than most round trips.
-After 1 s a slow peer was taken for lost, and each search for it cost a new handshake, which made it slower still. Every such wait now grows with the committee.
+Bug 106 had two causes. A validator took one event between two commits, and now takes all that are waiting. That alone passed the test of four minutes, and none of the eight seeds of two.
+A leader also gave up its window because its ledger's tip was behind, though it had executed every block. With that mended, six seeds pass. In the other two, the window was skipped while its leader was still cut off.
 
-`cargo run --release -p tidewater-net --example returning -- 600` runs the real endpoints in simulated time. The medians of three runs:
+## Blocks that must be empty still take heights
 
-| datagrams for each link | before | after |
-|---|---|---|
-| in the 10 s after all start | 34.2 | 16.3 |
-| the last validator hears 99% of its peers after | not within 10 s | 5.5 s |
-| in 12 s while a fifth is away | 56.2, for the slow never settle | 19.1 |
-| counted as `forged` in both | 2.0 | 0 |
+| option | verdict |
+|---|---|
+| Fillers that take no height, as suffix blocks do | Not built. A suffix block can lack a height because nothing of the chain descends from it. A block after a filler needs two parents, one for votes and one for proofs, so the header or every proof changes, and a slip gives a false `expired` |
+| Beyond 64 slots, a limit that falls with the square of the distance | Not built. It bounds memory at twice today's, and changes no proof. But a client signs by the last final height, so whatever is sent after 150 blocks still expires. Validators of 0.1.0 would refuse such blocks |
 
-One run among 400, of the new code only, took 14.1 datagrams for each link in the 10 s after a fifth returned, and the last heard 99% of its peers after 3 s.
+Either needs protocol 2, so neither would mend a chain of protocol 1. They gain only where over a fifth is down and Byzantine validators hold off finality for a minute, and `expired` is then true. That does not pay.
 
-The price among 1,200 is that a lost hello is repeated after 1.2 s, and that a peer who moves is followed after about 4 s. One budget for all of a validator's repeats was rejected, for it does not protect a slow validator from the 1,199 others.
+## Known issues that stay
+
+- **141.** To give a block there is to answer before catching up, on an empty disk, which the brief forbids.
+- **104 and 107.** A larger bound on kept votes would pass both tests, and leave both faults.
+- **A start's reads.** Buffering them would pass that test, and the replay would grow as before.

@@ -1,5 +1,7 @@
 # 100. A damaged transfer made a sound log pass for a copy
 
+The anchor now has a checksum of the frames' heads too, which mends what stays open here.
+
 **How it showed.** An independent tester of the core killed a validator of 25% while 19% was down, and flipped a bit of a transfer in the last 4 KiB of its log. It said that its folder was a copy, and revoked that log for good. The chain stood until the other came back.
 
 **The cause.** The anchor holds a checksum of the log's last 4 KiB. Any difference was taken for another log.

@@ -1,5 +1,7 @@
 # 103. A final slot became undecided
 
+The last certificates are now kept in memory too, which mends what stays open here.
+
 **How it showed.** An independent tester of the core made reads of a validator's log fail for 2 s. `/v1/slots/2` went from `final` to `undecided`, and back. One flipped bit in the last block's certificates did the same for the length of a stall.
 
 **The cause.** Certificates that could not be read counted as none, and a block with no proof as no block.

@@ -1,5 +1,7 @@
 # 106. Committing a long stretch can cost an honest leader its window
 
+What stays open here has [since been mended](../coming-back.md#committing-a-long-stretch).
+
 **Fixed in part: [it still can, less often](#what-stays-open).** A fresh seed of the simulator found it: 2700497, on `17c577e`.
 
 **How it showed.** A liar had kept a chain certified and not final for almost four minutes. Just after that ended, an honest leader lost its window, 2.2 s after the heal.
