@@ -18,9 +18,11 @@ pub enum Lane {
     Votes,
     /// Our own slices. A leader whose slices waited behind checks would be taken for dead just when it is busiest.
     Slices,
+    /// Transfers that were forwarded to us. The whole chain waits for these checks, and nobody else can make them.
+    Intake,
     /// Snapshots, which take seconds and must give way to everything else.
     Snapshots,
-    /// What must be done before a block can be filled or voted for, and the search for liars when many lie at once.
+    /// What must be done before a block can be voted for, and the search for liars when many lie at once.
     Workers,
     /// What can wait for the processor: old certificates, and the signatures of blocks until they are [urged](crate::Command::Urge).
     Background,
@@ -141,9 +143,8 @@ impl Job {
             Self::Votes(check) if !check.is_search() => Lane::Votes,
             Self::Words(check) if !check.is_search() => Lane::Votes,
             Self::Encode { .. } => Lane::Slices,
-            Self::Votes(_) | Self::Words(_) | Self::Rebuild(_) | Self::Hash(..) | Self::Forwarded(_) => {
-                Lane::Workers
-            }
+            Self::Forwarded(_) => Lane::Intake,
+            Self::Votes(_) | Self::Words(_) | Self::Rebuild(_) | Self::Hash(..) => Lane::Workers,
             Self::Signatures(_) | Self::Finality(..) => Lane::Background,
             Self::Snapshot(_) => Lane::Snapshots,
             Self::Epoch(_) => Lane::Workers,

@@ -15,6 +15,7 @@ pub(super) struct Jobs {
     /// Has a thread of its own, so that a vote never waits behind a block.
     pub(super) votes: Pool,
     pub(super) slices: Pool,
+    pub(super) intake: Pool,
     pub(super) others: Pool,
     /// Has a thread of its own too, for one job takes seconds.
     pub(super) snapshots: Pool,
@@ -26,6 +27,7 @@ impl Jobs {
         match job.lane() {
             Lane::Votes => self.votes.push(job),
             Lane::Slices => self.slices.push(job),
+            Lane::Intake => self.intake.push(job),
             Lane::Workers => self.others.push(job),
             Lane::Snapshots => self.snapshots.push(job),
             Lane::Background => self.background.push(job),
@@ -51,7 +53,7 @@ impl Jobs {
     }
 
     fn pools(&self) -> impl Iterator<Item = &Pool> {
-        [&self.votes, &self.slices, &self.others, &self.background, &self.snapshots].into_iter()
+        [&self.votes, &self.slices, &self.intake, &self.others, &self.background, &self.snapshots].into_iter()
     }
 }
 

@@ -21,6 +21,7 @@ use tidewater_votor::SKIP_AHEAD_WINDOWS;
 use self::answers::Answers;
 use self::builder::{Builder, Cut, Footing, least_slice_pieces};
 use self::dealer::Dealer;
+pub use self::intake::MAX_INTAKE_JOBS;
 use self::intake::{Checking, Intake};
 use crate::blocks::OwnSlice;
 use crate::context::Context;
