@@ -24,16 +24,24 @@ struct Class {
     per_turn: usize,
 }
 
-/// In the order of [`Priority`].
-const CLASSES: [Class; 3] = [
+/// In the order of [`Priority`], but forwarded transfers have their own. A leader that is offered too many must not lose or
+/// delay pieces for them.
+const CLASSES: [Class; 4] = [
     Class { label: "urgent", capacity: 32_768, per_turn: 256 },
     Class { label: "live", capacity: 32_768, per_turn: 128 },
+    Class { label: "forwards", capacity: 32_768, per_turn: 256 },
     Class { label: "bulk", capacity: 16_384, per_turn: 32 },
 ];
+const FORWARDS: usize = 2;
 const CLIENTS: Class = Class { label: "clients", capacity: 1024, per_turn: 8 };
 
 /// The core takes them every tick at least, so only a flood brings more.
 const MAX_SURPLUS: usize = 8192;
+
+/// The place in [`CLASSES`] of all messages of this priority but forwards.
+fn class_of(priority: Priority) -> usize {
+    priority as usize + usize::from(priority == Priority::Bulk)
+}
 
 pub(super) type Question = Box<dyn FnOnce(&Validator, Time) + Send>;
 
@@ -46,7 +54,7 @@ pub(super) enum Input {
 struct Queues {
     /// Results of what the machine asked for. None may be lost, and it asks for a bounded amount.
     results: Vec<Event>,
-    messages: [FairQueue<Message>; 3],
+    messages: [FairQueue<Message>; CLASSES.len()],
     clients: VecDeque<Input>,
 }
 
@@ -90,7 +98,8 @@ impl Inbox {
         let put = if can_wait { Mailbox::put_quietly } else { Mailbox::put };
         put(&self.queues, |queues: &mut Queues| {
             for (from, message) in messages {
-                let class = message.priority() as usize;
+                let is_forward = matches!(message, Message::Forward { .. });
+                let class = if is_forward { FORWARDS } else { class_of(message.priority()) };
                 match message {
                     Message::Archive(message) => archived.push((from, message)),
                     _ => dropped[class] += usize::from(!queues.messages[class].push(from, message)),
@@ -139,9 +148,10 @@ impl Inbox {
     /// Waits until `deadline` for a turn's inputs, the most urgent first, leaving messages below `lowest` queued.
     /// Returns whether the inbox is still open.
     pub(super) fn next_turn(&self, deadline: Instant, lowest: Priority, turn: &mut Vec<Input>) -> bool {
+        let last = if lowest == Priority::Live { FORWARDS } else { class_of(lowest) };
         let is_open = self.queues.take_until(deadline, |Queues { results, messages, clients }| {
             turn.extend(results.drain(..).map(Input::Event));
-            for (queue, class) in messages.iter_mut().zip(&CLASSES).take(lowest as usize + 1) {
+            for (queue, class) in messages.iter_mut().zip(&CLASSES).take(last + 1) {
                 let taken = iter::from_fn(|| queue.pop()).take(class.per_turn);
                 turn.extend(taken.map(|(from, message)| Input::Event(Event::Message { from, message })));
             }
@@ -161,6 +171,18 @@ impl Inbox {
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn a_flood_of_forwards_neither_drops_nor_delays_its_senders_other_live_messages() {
+        let (inbox, mut turn) = (Inbox::new(1, Arc::default()), Vec::new());
+        let transfers = vec![tidewater_chain::testing::TestChain::new(&[1]).transfer(0, 1, 1, 0, 9)];
+        let taken = Message::Taken { numbers: vec![1..=1], queue_ms: 0 };
+        inbox.deliver(vec![(0, Message::Forward { number: 1, transfers }.encode()); 20_000], |_| 0);
+        inbox.deliver(vec![(0, taken.encode())], |_| 0);
+        inbox.next_turn(Instant::now(), Priority::Live, &mut turn);
+        assert!(matches!(turn[0], Input::Event(Event::Message { message: Message::Taken { .. }, .. })));
+        assert_eq!(turn.len(), 1 + CLASSES[FORWARDS].per_turn);
+    }
 
     #[test]
     fn questions_leave_room_for_transfers() {

@@ -100,8 +100,17 @@ impl Default for Metrics {
         for rounds in ["one", "two", "descendant"] {
             drop(metrics.blocks.get_or_create(&[("rounds", rounds)]));
         }
-        for queue in ["urgent", "live", "bulk", "clients", "reader", "archive", "connections", "undecodable"]
-        {
+        for queue in [
+            "urgent",
+            "live",
+            "forwards",
+            "bulk",
+            "clients",
+            "reader",
+            "archive",
+            "connections",
+            "undecodable",
+        ] {
             drop(metrics.drops.get_or_create(&[("queue", queue)]));
         }
         tidewater_archive::Counter::ALL.into_iter().for_each(|counter| metrics.count_archive(counter, 0));

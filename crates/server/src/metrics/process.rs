@@ -6,11 +6,12 @@ use std::path::Path;
 use rustix::param::{clock_ticks_per_second, page_size};
 
 /// The names of the threads that last as long as the node. The rest, such as a checkpoint's, are "other".
-const ROLES: [&str; 20] = [
+const ROLES: [&str; 21] = [
     "core",
     "votes",
     "worker",
     "checker",
+    "intake",
     "disk",
     "reader",
     "archive",
