@@ -165,6 +165,11 @@ impl Courier {
         }
     }
 
+    /// Whether an answer is overdue, so that the leader may have a queue that it has not told us of.
+    pub(super) fn is_kept_waiting(&self, now: Time) -> bool {
+        self.line.unanswered.values().next().is_some_and(|it| now > it.expected_at + self.timing.jitter)
+    }
+
     /// The transfers to send again.
     pub(super) fn take_lost(&mut self, now: Time) -> Vec<TransferId> {
         let (line, mut lost) = (&mut self.line, Vec::new());

@@ -211,7 +211,8 @@ impl Forwarder {
         // that was skipped. That shows when it has no queue, and yet closes a block without it.
         let held = target.slots().rev().find(|&slot| view.blocks.held().in_slot(slot).next().is_some());
         let closed_at = held.and_then(|slot| view.blocks.receiver.closed_at(cx, view.peers, slot));
-        let closed_at = closed_at.filter(|_| !self.outbox.is_congested(cx.now));
+        let closed_at =
+            closed_at.filter(|_| !self.outbox.is_congested(cx.now) && !self.courier.is_kept_waiting(cx.now));
         let was_passed_over =
             |window, sent_at| window == target && Some(sent_at + cx.timing.overdue) <= closed_at;
         let missing = self.outbox.missing(may_stand, missed, was_passed_over);

@@ -5,6 +5,7 @@ mod builder;
 mod dealer;
 mod echoes;
 mod intake;
+mod throughput;
 
 use std::collections::BTreeMap;
 use std::time::Duration;
@@ -23,6 +24,7 @@ use self::builder::{Builder, Cut, Footing, least_slice_pieces};
 use self::dealer::Dealer;
 pub use self::intake::MAX_INTAKE_JOBS;
 use self::intake::{Checking, Intake};
+use self::throughput::Throughput;
 use crate::blocks::OwnSlice;
 use crate::context::Context;
 use crate::peers::Peers;
@@ -33,6 +35,7 @@ use crate::{Counter, Job, Message, Note, Time, Tuning};
 
 pub(crate) struct Leader {
     intake: Intake,
+    throughput: Throughput,
     answers: Answers,
     builder: Option<Builder>,
     dealer: Dealer,
@@ -56,6 +59,7 @@ impl Leader {
                 cx.full_block(),
                 seed,
             ),
+            throughput: Throughput::default(),
             answers: Answers::default(),
             builder: None,
             dealer: Dealer::new(cx.relays(committee)),
@@ -111,6 +115,12 @@ impl Leader {
     }
 
     pub(crate) fn answer_forwarders(&mut self, cx: &mut Context, block_limit: usize) {
+        let is_filling = self.builder.as_ref().is_some_and(|it| {
+            it.room() > 0
+                && !it.is_held_up(cx.now)
+                && cx.chain.timeline().takes_transfers(cx.tip_slot, it.slot())
+        });
+        self.throughput.observe(cx.now, self.intake.served(), is_filling && self.intake.has_backlog());
         while let Some((to, numbers)) = self.answers.poll(cx.now) {
             let queue_ms = self.queue_for(cx, to, block_limit).as_millis().try_into().unwrap_or(u16::MAX);
             cx.effects.send(to, Message::Taken { numbers, queue_ms });
@@ -148,9 +158,9 @@ impl Leader {
         self.enqueue(cx, taken);
     }
 
-    /// How long blocks of this size take to get through what stands ahead of `forwarder`'s next transfer.
+    /// How long we take, with blocks of up to this size, to get through what stands ahead of `forwarder`'s next transfer.
     pub(crate) fn queue_for(&self, cx: &Context, forwarder: ValidatorId, block_limit: usize) -> Duration {
-        cx.timing.slot * self.intake.ahead_of(forwarder) as u32 / block_limit as u32
+        self.throughput.time_for(self.intake.ahead_of(forwarder), cx.timing.slot, block_limit)
     }
 
     fn enqueue(&mut self, cx: &mut Context, transfers: Vec<Forwarded>) {
