@@ -38,7 +38,7 @@ pub type Arrival<'a> = (SocketAddr, &'a [u8]);
 /// Carries datagrams, promising nothing. Wrap one to delay, lose or cut off traffic.
 pub trait Wire: Send + Sync {
     /// Sends validator `peer`, who is at `address`, the datagrams `run.chunks(segment_bytes)`.
-    /// Both of the network's threads call this, so it must not block for long.
+    /// Several threads call this, so it must not block for long.
     fn send(&self, peer: u16, address: SocketAddr, run: &[u8], segment_bytes: usize) -> io::Result<()>;
 
     /// Waits for datagrams, and hands a bounded number of them to `each`, several at a time. It may hand over none.
@@ -49,6 +49,11 @@ pub trait Wire: Send + Sync {
 
     /// Whether a datagram for `address` would take room that is short, should nobody be there.
     fn would_clog(&self, address: SocketAddr) -> bool;
+
+    /// Whether a datagram is sure to be taken without a wait.
+    fn has_room(&self) -> bool {
+        false
+    }
 
     /// Makes `receive` stop waiting, now and from now on.
     fn close(&self);
@@ -214,11 +219,14 @@ impl Wire for UdpWire {
         *self.preferred.lock() = Some(addresses);
     }
 
-    /// A socket is writable until half of its buffer is taken.
     fn would_clog(&self, address: SocketAddr) -> bool {
         let is_neighbour = self.neighbours.lock().include(address.ip());
-        is_neighbour
-            && poll(&mut [PollFd::new(self.socket.as_fd(), PollFlags::POLLOUT)], PollTimeout::ZERO) == Ok(0)
+        is_neighbour && !self.has_room()
+    }
+
+    /// A socket is writable until half of its buffer is taken.
+    fn has_room(&self) -> bool {
+        poll(&mut [PollFd::new(self.socket.as_fd(), PollFlags::POLLOUT)], PollTimeout::ZERO) != Ok(0)
     }
 
     fn close(&self) {

@@ -199,6 +199,10 @@ impl Wire for Shaped {
         self.socket.receive(each)
     }
 
+    fn has_room(&self) -> bool {
+        self.socket.has_room()
+    }
+
     fn would_clog(&self, address: SocketAddr) -> bool {
         self.socket.would_clog(address)
     }
