@@ -92,8 +92,8 @@ impl Inbox {
         self.metrics.count_drops("undecodable", received - messages.len());
         let (mut dropped, mut archived) = ([0; CLASSES.len()], Vec::new());
         let can_wait = {
-            let (held, _) = &*self.surplus.lock();
-            messages.iter().all(|(_, message)| held.can_wait(message))
+            let (held, _) = &mut *self.surplus.lock();
+            messages.iter().filter(|(_, message)| held.can_wait(message)).count() == messages.len()
         };
         let put = if can_wait { Mailbox::put_quietly } else { Mailbox::put };
         put(&self.queues, |queues: &mut Queues| {

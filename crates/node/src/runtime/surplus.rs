@@ -2,15 +2,19 @@
 //!
 //! A third of all pieces come after their slice has enough, and most do on a quiet chain. They are only counted, so they need
 //! not be copied or hashed either. In a large committee each certificate, and each sum of words, comes a dozen times.
+//! And nothing can be done with a slice's other pieces until there are enough of them.
 
 use std::collections::VecDeque;
 
-use tidewater_chain::{Claim, Record, SignedSlice, SignedVote, Slot, ValidatorId, Vote};
+use tidewater_chain::{Claim, Record, SignedSlice, SignedVote, SliceHeader, Slot, ValidatorId, Vote};
 use tidewater_rotor::Label;
 use tidewater_validator::{Command, Job, Message, Note, SurplusPiece};
 
 /// The last pieces and copies come within a few hundred milliseconds. Any that come later still take the long way.
 const REMEMBERED: usize = 32;
+
+/// Pieces are counted by their slot's remainder, and the counts are cleared for half of these ahead.
+const COUNTED_SLOTS: usize = 32;
 
 /// What the machine's latest commands have shown it to have, the newest first.
 #[derive(Default)]
@@ -20,6 +24,8 @@ pub(super) struct Held {
     certified: VecDeque<Claim>,
     /// The last slot in which it has voted for a block.
     voted_in: Option<Slot>,
+    /// How many pieces have come of each slice. Copies, forgeries and other slots can only add to a count, and so wake the core early.
+    pieces: [Vec<u8>; COUNTED_SLOTS],
 }
 
 fn remember<T>(latest: &mut VecDeque<T>, item: T) {
@@ -31,6 +37,7 @@ impl Held {
     pub(super) fn learn(&mut self, command: &Command) {
         match command {
             Command::Run(Job::Rebuild(it)) => {
+                self.pieces[(it.slice().header.slot as usize + COUNTED_SLOTS / 2) % COUNTED_SLOTS].clear();
                 remember(&mut self.slices, (Label::of(it.slice()), *it.slice()))
             }
             Command::Note(Note::Certified(certificate)) => remember(&mut self.certified, certificate.claim),
@@ -41,14 +48,27 @@ impl Held {
         }
     }
 
-    /// Whether the machine loses nothing if it gets `message` only just before its next tick.
-    pub(super) fn can_wait(&self, message: &Message) -> bool {
+    /// Whether the machine loses nothing if it gets `message` only just before its next tick. It must be asked of every piece.
+    pub(super) fn can_wait(&mut self, message: &Message) -> bool {
         match message {
+            Message::Piece(piece) | Message::RepairedPiece(piece) | Message::Relay { piece, .. } => {
+                let header = &piece.slice.header;
+                // The pieces of a last slice also tell when its block closed.
+                self.count(header) < header.needed && !header.last && matches!(message, Message::Piece(_))
+            }
             Message::Certificate(certificate) => self.certified.contains(&certificate.claim),
             Message::Words(sealed, _) => self.voted_in == Some(sealed.header.slot),
             Message::Ready => true,
             _ => false,
         }
+    }
+
+    fn count(&mut self, header: &SliceHeader) -> u8 {
+        let counts = &mut self.pieces[header.slot as usize % COUNTED_SLOTS];
+        counts.resize(1 << u8::BITS, 0);
+        let count = &mut counts[usize::from(header.index)];
+        *count = count.saturating_add(1);
+        *count
     }
 
     /// A piece under any other header or signature is never surplus, for it may be evidence.
@@ -93,6 +113,20 @@ mod tests {
         // Of 32 pieces, the first eight have come.
         [20, 20, 0, 32].into_iter().for_each(|index| assembler.count_surplus(7, 3, index));
         assert_eq!(assembler.arrivals(7).relayed, 9);
+    }
+
+    #[test]
+    fn pieces_wait_only_while_their_slice_cannot_be_rebuilt_and_is_not_a_last_one() {
+        let (test, mut held) = (TestChain::new(&[1]), Held::default());
+        let [open, last] = [false, true].map(|last| {
+            CodedSlice::encode(7, last.into(), last, vec![1; 99], Redundancy::LEAST, &test.signer(0))
+        });
+        let piece = |index| Box::new(open.piece(index));
+        assert!(!held.can_wait(&Message::Piece(Box::new(last.piece(0)))));
+        assert!(!held.can_wait(&Message::Relay { piece: piece(0), ends_run: true }));
+        assert!(!held.can_wait(&Message::RepairedPiece(piece(1))));
+        let waits = [2, 3, 4, 5, 6, 7, 8].map(|index| held.can_wait(&Message::Piece(piece(index))));
+        assert_eq!(waits, [true, true, true, true, true, false, false], "eight are needed");
     }
 
     #[test]
