@@ -15,6 +15,10 @@ pub(super) trait Instructions: Lanes {
     fn run<T>(work: impl FnOnce() -> T) -> T;
 }
 
+/// One on the stack has the compiler align it. Otherwise the vectors that it spills there may each lie in two lines.
+#[repr(align(64))]
+struct CacheLine(#[expect(dead_code, reason = "only its place matters")] [u8; 64]);
+
 macro_rules! instructions {
     ($lanes:ty, min_batch_len = $min:literal, features = [$($feature:tt),*]) => {
         impl Instructions for $lanes {
@@ -27,6 +31,7 @@ macro_rules! instructions {
             fn run<T>(work: impl FnOnce() -> T) -> T {
                 $(#[target_feature(enable = $feature)])*
                 fn with_features<T>(work: impl FnOnce() -> T) -> T {
+                    std::hint::black_box(&mut CacheLine([0; 64]));
                     work()
                 }
                 assert!(Self::is_present());
