@@ -64,7 +64,7 @@ fn halves(terms: &Terms, [low_bias, high_bias]: [u128; 2]) -> [Vec<Product<'_>>;
     let join = |[low, high]: [u64; 2]| u128::from(low) | u128::from(high) << 64;
     let bias = [low_bias, low_bias >> 64, high_bias, high_bias >> 64].map(|word| word as u64);
     let keys = terms.list.iter().map(|term| (&term.key, term.key_factor));
-    let whole = keys.chain([(&Decoded::BASE, terms::base_factor(&terms.list))]);
+    let whole = keys.chain([(&terms.base, terms::base_factor(&terms.list))]);
     let (mut low, high): (Vec<_>, Vec<_>) = whole
         .map(|(point, factor)| {
             let [a, b, c, d] = scalar::add(factor, bias);
@@ -86,7 +86,7 @@ fn digit_sums<V: Lanes>(
     // A lane's first bucket takes the points whose digit is zero, and is never counted.
     let largest = 1 << (width - 1);
     buckets.clear();
-    buckets.resize(V::COUNT * (largest + 1), Stored::IDENTITY);
+    buckets.resize(V::COUNT * (largest + 1), Stored::identity::<V>());
     let buckets = &mut buckets[..];
     let firsts = V::load(&std::array::from_fn::<_, MAX_LANES, _>(|lane| (lane * (largest + 1)) as u64));
     let offsets: [_; MAX_LANES] = std::array::from_fn(|lane| (lane * width) as u32);

@@ -7,7 +7,6 @@
 use std::collections::VecDeque;
 use std::marker::PhantomData;
 use std::ops::Range;
-use std::sync::OnceLock;
 
 use rand::seq::SliceRandom;
 
@@ -72,12 +71,13 @@ impl<'a, V: Instructions> Search<'a, V> {
             self.waiting = places.map(|at| Group::new(at..at + 1, &mut self.shuffled)).collect();
         }
         let groups = Vec::from_iter(self.waiting.drain(..V::COUNT.min(self.waiting.len())));
-        let (mut members, mut wholes) = ([&[][..]; MAX_LANES], [Stored::IDENTITY; MAX_LANES]);
+        let (mut members, mut wholes) = ([&[][..]; MAX_LANES], [Stored::identity::<V>(); MAX_LANES]);
         for (lane, group) in groups.iter().enumerate() {
             let [first, _] = group.split();
-            (members[lane], wholes[lane]) = (&self.shuffled[first], group.sum.unwrap_or(Stored::IDENTITY));
+            (members[lane], wholes[lane]) =
+                (&self.shuffled[first], group.sum.unwrap_or(Stored::identity::<V>()));
         }
-        let columns = columns::<V>(members, &mut self.multiples);
+        let columns = columns::<V>(&self.terms.base, members, &mut self.multiples);
         let mut sums = [Vec::new(), Vec::new()];
         let vanishes = V::run(
             #[inline(always)]
@@ -142,13 +142,13 @@ impl<'a> Column<'a> {
 
 /// The products that make up each lane's sum. A lane with fewer terms than another is filled with factors of zero.
 fn columns<'a, V: Instructions>(
+    base: &Decoded,
     members: [&[Term]; MAX_LANES],
     multiples: &'a mut Vec<Stored>,
 ) -> Vec<Column<'a>> {
-    static BASE_TABLE: OnceLock<Vec<Stored>> = OnceLock::new();
-    let base_table = BASE_TABLE.get_or_init(|| {
+    let base_table = V::base_table().get_or_init(|| {
         let mut tables = Vec::new();
-        push_multiples::<V>([&Decoded::BASE; MAX_LANES], BASE_WIDTH, &mut tables);
+        push_multiples::<V>([base; MAX_LANES], BASE_WIDTH, &mut tables);
         tables[..table_len(BASE_WIDTH)].to_vec()
     });
     let longest = members.iter().map(|terms| terms.len()).max().unwrap_or(0);
@@ -156,8 +156,8 @@ fn columns<'a, V: Instructions>(
     multiples.clear();
     multiples.reserve(2 * longest * V::COUNT * table_len(WIDTH));
     for row in rows.clone() {
-        push_multiples::<V>(row.map(|term| term.map_or(&Decoded::BASE, |it| &it.r)), WIDTH, multiples);
-        push_multiples::<V>(row.map(|term| term.map_or(&Decoded::BASE, |it| &it.key)), WIDTH, multiples);
+        push_multiples::<V>(row.map(|term| term.map_or(base, |it| &it.r)), WIDTH, multiples);
+        push_multiples::<V>(row.map(|term| term.map_or(base, |it| &it.key)), WIDTH, multiples);
     }
     let base_factors = members.map(terms::base_factor);
     let mut columns = vec![Column::new(base_table, BASE_WIDTH, base_factors)];
@@ -177,7 +177,7 @@ const fn table_len(width: usize) -> usize {
 /// Appends a table for each lane in turn: its point times 0, 1, 2 and so on, in [`Cached`] form.
 fn push_multiples<V: Instructions>(points: [&Decoded; MAX_LANES], width: usize, tables: &mut Vec<Stored>) {
     let (start, len) = (tables.len(), table_len(width));
-    tables.resize(start + V::COUNT * len, Stored::CACHED_IDENTITY);
+    tables.resize(start + V::COUNT * len, Stored::cached_identity::<V>());
     V::run(
         #[inline(always)]
         || {

@@ -2,15 +2,20 @@
 
 #![expect(unsafe_code, reason = "calls functions that have target features")]
 
+use std::sync::OnceLock;
+
 use super::avx2::Avx2;
 use super::ifma::Ifma;
 use super::lanes::Lanes;
+use super::point::Stored;
 
 pub(super) trait Instructions: Lanes {
     /// The library is faster for fewer signatures than this. See `journal/signature-sum.md`.
     const MIN_BATCH_LEN: usize;
 
     fn is_present() -> bool;
+    /// Where the multiples of the base point are kept, in this one's form of limbs.
+    fn base_table() -> &'static OnceLock<Vec<Stored>>;
     /// Runs `work` in a function that may use these instructions. It is fast only if marked `#[inline(always)]`.
     fn run<T>(work: impl FnOnce() -> T) -> T;
 }
@@ -26,6 +31,11 @@ macro_rules! instructions {
 
             fn is_present() -> bool {
                 $(is_x86_feature_detected!($feature))&&*
+            }
+
+            fn base_table() -> &'static OnceLock<Vec<Stored>> {
+                static TABLE: OnceLock<Vec<Stored>> = OnceLock::new();
+                &TABLE
             }
 
             fn run<T>(work: impl FnOnce() -> T) -> T {

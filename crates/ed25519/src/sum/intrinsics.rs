@@ -4,12 +4,13 @@
 
 pub(super) use std::arch::x86_64::*;
 
-/// Gives `sum` back, and runs no instruction. The compiler would otherwise put off a run of additions until it has all
-/// their terms, which do not fit the registers.
+/// Gives a `constant` back, and runs no instruction. The compiler would otherwise build it anew for each use.
 #[inline]
 #[target_feature(enable = "avx")]
-pub(super) fn add_no_later(mut sum: __m256i) -> __m256i {
+pub(super) fn keep_at_hand(mut constant: __m256d) -> __m256d {
     // SAFETY: it does nothing.
-    unsafe { std::arch::asm!("/* {} */", inout(ymm_reg) sum, options(nomem, nostack, preserves_flags)) };
-    sum
+    unsafe {
+        std::arch::asm!("/* {} */", inout(ymm_reg) constant, options(pure, nomem, nostack, preserves_flags))
+    };
+    constant
 }

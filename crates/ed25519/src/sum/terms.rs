@@ -34,6 +34,7 @@ impl Term {
 /// The terms of a batch's well-formed signatures, in order.
 pub(super) struct Terms {
     pub(super) list: Vec<Term>,
+    pub(super) base: Decoded,
     pub(super) batch_len: usize,
     malformed: Vec<usize>,
 }
@@ -62,7 +63,11 @@ impl Terms {
                 list.push(Term { index, r, key, weight, key_factor, k, s });
             }
         }
-        Self { list, batch_len: batch.len(), malformed }
+        let base = V::run(
+            #[inline(always)]
+            || Decoded::base::<V>(),
+        );
+        Self { list, base, batch_len: batch.len(), malformed }
     }
 
     /// The indices of the signatures that have no term: `S` is not reduced, or `R` or the key is no point.

@@ -28,6 +28,7 @@ struct Case {
     by_polynomial: HashMap<Rc<Polynomial>, Int>,
     quotients: HashMap<(Int, u64), Int>,
     examples: HashMap<usize, BigInt>,
+    notes: HashMap<(Int, &'static str), Int>,
     /// The way to go at each branch, and how many branches have been passed.
     choices: Vec<bool>,
     passed: usize,
@@ -102,6 +103,15 @@ impl Int {
 
     pub(crate) fn bounds(self) -> Bounds {
         CASE.with_borrow(|case| case.known[self.0].1.clone())
+    }
+
+    /// Keeps an `other` beside it, for [`Self::noted`].
+    pub(crate) fn note(self, name: &'static str, other: Self) {
+        CASE.with_borrow_mut(|case| case.notes.insert((self, name), other));
+    }
+
+    pub(crate) fn noted(self, name: &'static str) -> Option<Self> {
+        CASE.with_borrow(|case| case.notes.get(&(self, name)).copied())
     }
 
     /// Its value, if it has only one.

@@ -117,10 +117,6 @@ pub(crate) use self::{
     unpackhi as _mm256_unpackhi_epi64, unpackhi as _mm512_unpackhi_epi64,
 };
 
-pub(crate) fn add_no_later(sum: __m256i) -> __m256i {
-    sum
-}
-
 pub(crate) fn _mm256_mul_epu32(a: __m256i, b: __m256i) -> __m256i {
     each(a, b, |a, b| truncate(a, 32) * truncate(b, 32))
 }

@@ -39,15 +39,30 @@ shipped_modules!();
 
 use integer::{Int, two_to};
 
+type Limits = [i64; 2];
+
+const TIGHT_INTEGERS: Limits = [0, (1 << 51) + (1 << 18) - 1];
+const FLOATS: Limits = [-(1 << 50) - (1 << 8), (1 << 50) + (1 << 8)];
+
 /// A backend whose lanes hold unknown integers.
 trait Symbolic: lanes::Lanes {
+    /// The least and the greatest value of a tight limb, and of a loose one.
+    const TIGHT: Limits;
+    const LOOSE: Limits;
+    /// From a limb's value to its word, and back.
+    const FORM: [fn(Int) -> Int; 2];
+
     fn from_lanes(lane: impl FnMut(usize) -> Int) -> Self;
     fn lane(self, lane: usize) -> Int;
 }
 
 macro_rules! impl_symbolic {
-    ($($backend:ty),*) => {$(
+    ($($backend:ty: $tight:expr, $loose:expr, $form:expr;)*) => {$(
         impl Symbolic for $backend {
+            const TIGHT: Limits = $tight;
+            const LOOSE: Limits = $loose;
+            const FORM: [fn(Int) -> Int; 2] = $form;
+
             fn from_lanes(lane: impl FnMut(usize) -> Int) -> Self {
                 Self(std::array::from_fn(lane))
             }
@@ -58,7 +73,10 @@ macro_rules! impl_symbolic {
         }
     )*};
 }
-impl_symbolic!(avx2::Avx2, ifma::Ifma);
+impl_symbolic! {
+    avx2::Avx2: FLOATS, FLOATS, [floats::bits_of_value, floats::value_of_bits];
+    ifma::Ifma: TIGHT_INTEGERS, [0, (1 << 60) - 1], [std::convert::identity; 2];
+}
 
 impl From<u64> for Int {
     fn from(word: u64) -> Self {

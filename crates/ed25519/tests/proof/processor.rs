@@ -11,10 +11,11 @@ use rand::{RngExt, SeedableRng};
 
 use self::field::{Loose, Tight};
 use self::lanes::{Lanes, MAX_LANES};
-use crate::field_theorems::{LOOSE, TIGHT, p};
+use crate::field_theorems::p;
 use crate::integer::{Int, in_every_case, two_to};
 use crate::scalar::Word;
 use crate::scalar_theorems::order;
+use crate::{Limits, Symbolic};
 
 crate::shipped_modules!();
 crate::shipped_modules!(intrinsics "../../src/sum/intrinsics.rs");
@@ -104,16 +105,21 @@ fn the_model_of_avx2_matches_the_processor() {
             _mm256_sllv_epi64(a, _mm256_set1_epi64x(n)),
             _mm256_srlv_epi64(a, _mm256_set1_epi64x(n)),
             {
-                // The two halves of a product, which the model follows only for factors of up to 51 bits.
-                let float = |exponent: i64, bits| {
-                    _mm256_castsi256_pd(_mm256_or_si256(bits, _mm256_set1_epi64x((1023 + exponent) << 52)))
+                // Every use of floats: halves of a product, a carry, and a sum that is rounded to an unknown place.
+                let [radix, nineteen] = [(1_u64 << 51) as f64, 19.0];
+                let [a, b] = [a, b].map(|it| {
+                    let bits = _mm256_and_si256(it, _mm256_set1_epi64x((1 << 51) - 1));
+                    let float = _mm256_castsi256_pd(_mm256_or_si256(bits, _mm256_set1_epi64x(1075 << 52)));
+                    _mm256_sub_pd(float, _mm256_set1_pd(2.5 * radix))
+                });
+                let bias = _mm256_set1_pd(3.0 * radix * radix);
+                let minus_high = match n % 2 {
+                    0 => _mm256_sub_pd(bias, _mm256_fmadd_pd(a, b, bias)),
+                    _ => _mm256_sub_pd(_mm256_fnmadd_pd(a, b, bias), bias),
                 };
-                let (zero, mask) = (_mm256_set1_epi64x(0), _mm256_set1_epi64x((1 << 51) - 1));
-                let [a, b] =
-                    [a, b].map(|it| _mm256_sub_pd(float(52, _mm256_and_si256(it, mask)), float(52, zero)));
-                let high = _mm256_fmadd_pd(a, b, float(103, zero));
-                let low = _mm256_fmadd_pd(a, b, _mm256_sub_pd(float(103, _mm256_set1_epi64x(3)), high));
-                _mm256_castpd_si256(if n % 2 == 0 { low } else { high })
+                let carried = _mm256_fmadd_pd(minus_high, _mm256_set1_pd(-1.0 / radix), _mm256_add_pd(a, b));
+                let rounded = _mm256_fmadd_pd(carried, _mm256_set1_pd(nineteen), a);
+                _mm256_castpd_si256([_mm256_fmadd_pd(a, b, minus_high), carried, rounded][n as usize % 3])
             },
             _mm256_cmpgt_epi64(_mm256_set1_epi64x(0), a),
             _mm256_blendv_epi8(a, b, _mm256_cmpgt_epi64(_mm256_set1_epi64x(0), c)),
@@ -182,25 +188,33 @@ fn number(digits: &[u64], bits: u64) -> BigInt {
     digits.iter().rfold(BigInt::ZERO, |high, digit| (high << bits) + digit)
 }
 
-/// Each lane is near a multiple of p, or has its limbs at the limit, or near powers of two.
-fn edgy_limbs<V: Lanes>(rng: &mut StdRng, limit: u128) -> [V; 5] {
-    let (most, ones) = (limit as u64 - 1, (1 << 51) - 1);
-    let lanes: [[u64; 5]; MAX_LANES] = from_fn(|_| match rng.random_range(0..4) {
+/// Each lane is near a multiple of p, or has its limbs at the limits, or near powers of two.
+fn edgy_limbs(rng: &mut StdRng, [least, most]: Limits) -> [[i64; 5]; MAX_LANES] {
+    let ones = (1 << 51) - 1;
+    from_fn(|_| match rng.random_range(0..5) {
         0 => [ones - rng.random_range(16..21), ones, ones, ones, ones].map(|limb| limb * (most / ones)),
         1 => [most; 5],
-        _ => from_fn(|_| edgy_word(rng).min(most)),
-    });
-    from_fn(|at| V::load(&lanes.map(|limbs| limbs[at])))
+        2 => from_fn(|_| [least, most][rng.random_range(0..2)]),
+        _ => from_fn(|_| {
+            edgy_word(rng).min(most as u64) as i64 * if least < 0 && rng.random() { -1 } else { 1 }
+        }),
+    })
 }
 
-fn assert_field_matches_big_integers<V: Lanes>() {
+/// A limb is the `word` for its value, and `limb` is the inverse of that.
+fn assert_field_matches_big_integers<V: Lanes, Model: Symbolic>(word: fn(i64) -> u64, limb: fn(u64) -> i64) {
     let (rng, p) = (&mut StdRng::seed_from_u64(2), &p());
+    assert_eq!(V::SMALL_LIMBS, [0, 1, 2].map(word));
     for round in 0..3000 {
-        let [a, b] = from_fn(|_| Tight::<V>(edgy_limbs(rng, TIGHT)));
-        let [c, d] = from_fn(|_| Loose::<V>(edgy_limbs(rng, LOOSE)));
-        let lane = round % V::COUNT;
+        let [a, b, c, d] = [Model::TIGHT, Model::TIGHT, Model::LOOSE, Model::LOOSE].map(|limits| {
+            let lanes = edgy_limbs(rng, limits);
+            from_fn(|at| V::load(&lanes.map(|limbs| word(limbs[at]))))
+        });
+        let (a, b, c, d, lane) = (Tight(a), Tight(b), Loose(c), Loose(d), round % V::COUNT);
         let exact = |limbs: [V; 5]| number(&limbs.map(|limb| limb.words()[lane]), 51);
-        let value = |limbs| exact(limbs) % p;
+        let value = |limbs: [V; 5]| -> BigInt {
+            (limbs.iter().rfold(BigInt::ZERO, |high, it| (high << 51) + limb(it.words()[lane])) + p) % p
+        };
         assert_eq!(value(a.times(b).0), value(a.0) * value(b.0) % p);
         assert_eq!(value(a.square().0), value(a.0).pow(2) % p);
         assert_eq!(value(c.plus(d).0), (value(c.0) + value(d.0)) % p);
@@ -221,10 +235,16 @@ fn assert_field_matches_big_integers<V: Lanes>() {
 #[test]
 fn field_elements_at_their_limits_match_big_integers() {
     if has_avx2() {
-        assert_field_matches_big_integers::<avx2::Avx2>();
+        assert_field_matches_big_integers::<avx2::Avx2, crate::avx2::Avx2>(
+            |limb| (limb as f64).to_bits(),
+            |word| f64::from_bits(word) as i64,
+        );
     }
     if has_ifma() {
-        assert_field_matches_big_integers::<ifma::Ifma>();
+        assert_field_matches_big_integers::<ifma::Ifma, crate::ifma::Ifma>(
+            i64::cast_unsigned,
+            u64::cast_signed,
+        );
     }
 }
 
