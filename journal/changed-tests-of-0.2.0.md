@@ -267,3 +267,12 @@ Not yet reviewed.
 |---|---|
 | `late_votes.rs` expects the repeated vote at exactly the leaders of 64 windows, and no longer at all peers. Its times are the same | [Sending it to all](sending-to-the-dead.md) doubled the urgent datagrams among 1,200 |
 | `four_keys_of_a_hundred_…` and `a_very_small_validator_catches_up_…` are no longer expected to fail | They pass, with the same seeds and assertions |
+
+## Changed with AVX2's signed floats (not yet reviewed)
+
+| change | reason |
+|---|---|
+| The field theorems take each backend's own form of limbs and its bounds. Full reduction, the carry and the constants are proven of integers, and a new theorem covers the way from and to those | AVX2's limbs are no longer integers |
+| **Less strict:** `loading_takes_exactly_the_low_255_bits` proves the value modulo p | Signed limbs may hold it less p |
+| The two tests that a proof fails for wide factors or a wide subtrahend run on IFMA alone. AVX2 has one of its own | They are about integer limbs |
+| The planted bug `low-half-changes-exponent` became `high-halves-change-exponent` | A low half no longer has a fixed exponent |
