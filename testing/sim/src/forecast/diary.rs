@@ -93,6 +93,8 @@ pub(super) struct Diary {
     began_voting: Vec<Nanos>,
     /// Its last start after a kill, and when it next ceased to be behind.
     pub(super) restarted: Option<(Nanos, Option<Nanos>)>,
+    /// When the next epoch began here.
+    pub(super) activated: Option<Nanos>,
     pub(super) kills: Vec<Nanos>,
     pub(super) counters: BTreeMap<Counter, u64>,
     /// Bytes of repair, by the second in which they were granted and by peer.
@@ -146,6 +148,7 @@ impl Diary {
                 self.began_voting.extend((phase == Phase::Voting).then_some(now));
                 self.restarted.iter_mut().for_each(|(_, done)| *done = done.or(Some(now)));
             }
+            Note::Activated(_) => self.activated = self.activated.or(Some(now)),
             Note::Closed(block) => self.slot(block.slot).closed = Some(now),
             Note::Certified(certificate) if !matches!(certificate.claim, Claim::Final(_)) => {
                 let milestones = self.slot(certificate.claim.slot());

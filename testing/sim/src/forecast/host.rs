@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use rand::Rng;
 use rand_chacha::ChaCha8Rng;
-use tidewater_chain::{Batch, Block, Record, Slot, ValidatorId};
+use tidewater_chain::{Batch, Block, EpochRecord, Record, Slot, ValidatorId};
 use tidewater_ledger::Ledger;
 use tidewater_scenario::brake::Brake;
 use tidewater_scenario::seed;
@@ -98,12 +98,19 @@ impl<'a> Host<'a> {
             violation: None,
         };
         let at = host.rng.random_range(0..FIRST_STARTS_WITHIN);
-        host.start(at);
+        if stage.chain.genesis_committee().contains(id) {
+            host.start(at);
+        }
         host
     }
 
     pub(super) fn start(&mut self, now: Nanos) {
         let Stage { chain, allocations, plan, .. } = self.stage;
+        // Each must learn of a change for itself. At a start, it has asked its sources.
+        let chain =
+            &if self.stage.replacement.is_some() { Arc::new(chain.at_genesis()) } else { chain.clone() };
+        self.stage.chain.epoch(1).map(|next| chain.add_epoch(next.clone()).expect("there is one chain"));
+        self.meter = Arc::new(Meter::new(StandInVerifier(chain.clone()), self.slowdown));
         let ledger = Ledger::genesis(chain, allocations.clone(), self.rng.random());
         let (signer, tuning) = (Arc::new(StandInSigner(self.id)), self.stage.tunings[usize::from(self.id)]);
         let validator = Validator::new(Setup {
@@ -133,9 +140,9 @@ impl<'a> Host<'a> {
             started_at: now,
             link: Link::new(
                 (self.id, self.diary.kills.len() as u32),
-                chain.genesis_committee(),
+                &self.stage.everyone,
                 self.stage.link_mbit(self.id),
-                tuning.pace(chain, chain.genesis_committee(), self.id),
+                tuning.pace(chain, &self.stage.everyone, self.id),
             ),
             look_at: now,
             results: Agenda::new(),
@@ -154,6 +161,12 @@ impl<'a> Host<'a> {
         self.diary.kills.push(now);
     }
 
+    pub(super) fn tell(&mut self, now: Nanos, event: Event) {
+        if let Some(process) = &mut self.process {
+            process.results.add(now, event);
+        }
+    }
+
     pub(super) fn reboot(&mut self) {
         self.disk.reboot();
     }
@@ -169,6 +182,7 @@ impl<'a> Host<'a> {
     /// Whether it is warmed up, and has decided `slot`.
     pub(super) fn is_ready(&self, slot: Slot) -> bool {
         !self.stage.plan.is_honest(self.id)
+            || self.process.is_none()
             || (self.disk.finals().len() >= WARM_UP_BLOCKS && slot < self.diary.decided_below)
     }
 
@@ -377,6 +391,10 @@ impl<'a> Host<'a> {
                 }
                 return;
             }
+            Record::Epoch(EpochRecord::Proof(ref proof)) if self.stage.chain.epoch(1).is_none() => {
+                self.stage.chain.extend_on_trust((**proof).clone()).expect("there is one change");
+                record
+            }
             Record::Final { block, finality } => {
                 let block = self.stage.settle(&block).block.clone();
                 process.swap_in(block.clone());
@@ -394,6 +412,7 @@ impl<'a> Host<'a> {
         if settled.block.id() != block.id() {
             self.violation = Some(format!("both {:?} and {:?} are final", settled.block.id(), block.id()));
         }
+        self.stage.chain.on_final(block.header());
         self.diary.on_final(now, self.stage.chain.timeline(), block.id().slot);
         let answered_at = now + self.stage.wire(self.id, self.id);
         self.diary

@@ -4,6 +4,7 @@
 //! Nothing reaches another host sooner than the shortest wire allows. So all hosts run side by side for that long, and
 //! then exchange what they sent. The outcome does not depend on the number of threads.
 
+mod change;
 mod clients;
 mod costs;
 mod diary;
@@ -27,6 +28,7 @@ use tidewater_scenario::fault::{Disk, Fault};
 use tidewater_scenario::outages::{Outages, ROUND_INTERVAL};
 use tidewater_scenario::plan::{self, Plan};
 use tidewater_scenario::{Machines, Scenario};
+use tidewater_validator::Event;
 
 use self::host::Host;
 use self::link::Mail;
@@ -42,6 +44,8 @@ const SECOND: Nanos = 1_000 * MS;
 /// Hosts run in this many batches, each with mail of its own.
 const BATCHES: usize = 24;
 const LONGEST_START: Nanos = 60 * SECOND;
+/// The load begins so many blocks before a boundary.
+const LEAD_BLOCKS: u64 = 15;
 
 /// What only `forecast` takes. Each flag overrides the scenario.
 #[derive(Debug, Clone, Default, clap::Args)]
@@ -70,6 +74,10 @@ pub struct Options {
     /// The cap on a relay's share
     #[arg(long, value_name = "P")]
     pub relay_cap_percent: Option<u32>,
+    /// Changes the committee 6 s into the load: the last COUNT validators replace as many others. Four replay windows are
+    /// simulated before that, so make the window short
+    #[arg(long, value_name = "COUNT")]
+    pub replace: Option<u16>,
     /// How many threads do the simulating [default: one on each core]
     #[arg(long)]
     pub threads: Option<NonZeroUsize>,
@@ -122,7 +130,7 @@ pub fn run(mut scenario: Scenario, options: &Options) -> Result<Forecast> {
     );
     ensure!(plan.scenario.floods.is_empty(), "a forecast plays no floods; use `run`");
     let threads = rayon::ThreadPoolBuilder::new().num_threads(options.threads.map_or(0, usize::from));
-    threads.build()?.install(|| World::new(&Stage::new(plan, machines)?).play())
+    threads.build()?.install(|| World::new(&Stage::new(plan, machines, options.replace)?).play())
 }
 
 /// Lets validators see from the genesis which of them share a machine.
@@ -170,6 +178,7 @@ impl<'a> World<'a> {
             ensure!(self.now < patience, "some validators are a minute late with their first final blocks");
             self.step()?;
         }
+        self.approach_boundary()?;
         let (start, Plan { scenario, faults, .. }) = (self.now, &self.stage.plan);
         self.hosts.iter_mut().for_each(|host| host.open_to_clients(start));
         for timed in faults {
@@ -184,6 +193,23 @@ impl<'a> World<'a> {
         let dropped = self.uplinks.iter().map(|uplink| uplink.dropped).sum();
         let diaries: Vec<_> = self.hosts.into_par_iter().map(|host| host.diary).collect();
         Ok(Forecast::new(self.stage, &diaries, start..self.now, dropped))
+    }
+
+    /// Hands one validator the proposal, if there is one, and starts the newcomers once it is final.
+    fn approach_boundary(&mut self) -> Result<()> {
+        let Stage { replacement: Some(replacement), chain, steady, .. } = self.stage else { return Ok(()) };
+        let proposal = Event::Proposal(Box::new(replacement.approved.clone()));
+        self.hosts[usize::from(steady[0])].tell(self.now, proposal);
+        let (mut newcomers, posted_at) = (replacement.newcomers.clone(), self.now);
+        let patience = LONGEST_START + 2 * chain.activation_delay() * chain.slot_time().as_nanos() as Nanos;
+        while chain.epoch(1).is_none_or(|next| self.stage.height() as u64 + LEAD_BLOCKS < next.first_height) {
+            ensure!(self.now < posted_at + patience, "the change of committee is a minute late");
+            self.step()?;
+            if chain.epoch(1).is_some() {
+                newcomers.by_ref().for_each(|id| self.hosts[usize::from(id)].start(self.now));
+            }
+        }
+        Ok(())
     }
 
     fn inflict(&mut self, fault: &Fault) {

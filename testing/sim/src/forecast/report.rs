@@ -74,6 +74,15 @@ impl Forecast {
             lines.push(format!("{} a second for {} s: submit to final {spread}", step.rate, step.seconds));
             from = during.end;
         }
+        let boundary = diaries.iter().filter_map(|diary| diary.activated).min().map(|first| {
+            let near = waits().filter(|(at, _)| at.abs_diff(first) <= 2 * SECOND).map(|(_, wait)| wait);
+            let (near, lags) = (Spread::of(near), Spread::of(diaries.iter().filter_map(|it| Some(it.activated? - first))));
+            lines.push(format!(
+                "The next epoch began at {} ms, and elsewhere {lags} later. Within 2 s of that: submit to final {near}",
+                first / MS
+            ));
+            near.p99
+        });
         lines.push(format!(
             "Unanswered: {unanswered}. Honest leaders skipped: {skipped}, at most {in_a_row} in a row."
         ));
@@ -88,6 +97,7 @@ impl Forecast {
         let violations: Vec<_> =
             broken.into_iter().flatten().chain(storm::misses(stage, &rows, diaries)).collect();
         let mut figures = figures.to_json();
+        boundary.inspect(|p99| figures["boundary_p99_ms"] = json!(p99));
         let (unjudged, expectations): (Vec<_>, Vec<_>) = expect::judge(&stage.plan.scenario.expect, &figures)
             .into_iter()
             .partition(|it| stage.plan.scenario.forecast.is_none() && figures::needs_real_run(&it.key));

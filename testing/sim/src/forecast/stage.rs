@@ -6,12 +6,13 @@ use std::sync::{Arc, Weak};
 use anyhow::{Result, ensure};
 use parking_lot::{Mutex, RwLock};
 use rand::Rng;
-use tidewater_chain::{Accounts, Address, Allocation, Block, BlockId, Chain, ValidatorId};
+use tidewater_chain::{Accounts, Address, Allocation, Block, BlockId, Chain, Committee, ValidatorId};
 use tidewater_scenario::Machines;
 use tidewater_scenario::plan::{Plan, accounts};
 use tidewater_scenario::{seed, stake};
 use tidewater_validator::Tuning;
 
+use super::change::Replacement;
 use super::{MS, Nanos, clients};
 use crate::workers::Workers;
 
@@ -31,10 +32,13 @@ pub(super) struct Stage {
     pub(super) plan: Plan,
     pub(super) machines: Machines,
     pub(super) chain: Arc<Chain>,
+    /// All the plan's validators, though some may join only later.
+    pub(super) everyone: Arc<Committee>,
+    pub(super) replacement: Option<Replacement>,
     pub(super) allocations: Vec<Allocation>,
     pub(super) tunings: Vec<Tuning>,
     pub(super) liars: Vec<ValidatorId>,
-    /// Those that are honest and are never killed.
+    /// Those that are honest and are never killed, and neither join nor leave.
     pub(super) steady: Vec<ValidatorId>,
     /// Each validator's share of the load.
     pub(super) load_shares: Vec<f64>,
@@ -46,17 +50,23 @@ pub(super) struct Stage {
 }
 
 impl Stage {
-    pub(super) fn new(plan: Plan, machines: Machines) -> Result<Self> {
+    pub(super) fn new(plan: Plan, machines: Machines, replace: Option<ValidatorId>) -> Result<Self> {
         let address = |number| Address(seed::secret(plan.scenario.seed, "address", number));
         let allocate = |number| Allocation { address: address(number), balance: accounts::BALANCE };
         let allocations: Vec<_> = (0..ACCOUNTS).map(allocate).collect();
         let (mut steady, liars): (Vec<_>, _) = plan.ids().partition(|&id| plan.is_honest(id));
         steady.retain(|id| !plan.faults.iter().any(|timed| timed.fault.victims().contains(id)));
+        let mut chain = plan.new_chain(Accounts::of(allocations.iter().copied())?)?;
+        let everyone = chain.genesis_committee().clone();
+        let replacement = replace.map(|count| Replacement::new(&plan, &mut chain, count)).transpose()?;
+        steady.retain(|&id| replacement.as_ref().is_none_or(|it| id < it.leavers.start));
         ensure!(!steady.is_empty(), "a forecast needs an honest validator that is never killed");
         let round_trips = plan.scenario.profile.rtt_ms.iter().flatten();
         Ok(Self {
             machines,
-            chain: Arc::new(plan.new_chain(Accounts::of(allocations.iter().copied())?)?),
+            chain: Arc::new(chain),
+            everyone,
+            replacement,
             allocations,
             tunings: plan.ids().map(|id| plan.tuning(id)).collect::<Result<_>>()?,
             liars,
