@@ -44,7 +44,7 @@ impl Ahead {
     pub(super) fn new(validator: Validator, plot: Plot, seed: u64) -> Self {
         let secret = tidewater_scenario::seed::secret(seed, "validator", plot.me.into());
         Self {
-            relays: Relays::new(plot.committee(), plot.chain().genesis().parameters.relay_cap_percent),
+            relays: plot.relays(),
             slice_key: (&Hash::of(&[b"tidewater/key/slice", &secret]).0).into(),
             validator,
             plot,
@@ -137,6 +137,9 @@ fn to_relay(run: &[Piece]) -> Vec<Message> {
 
 impl Machine for Ahead {
     fn handle(&mut self, now: Time, event: Event, out: &mut Vec<Command>) {
+        if self.plot.follow(&self.validator) {
+            self.relays = self.plot.relays();
+        }
         let mut commands = Vec::new();
         self.validator.handle(now, event, &mut commands);
         for command in commands {

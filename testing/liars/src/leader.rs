@@ -9,6 +9,7 @@ use tidewater_rotor::{Basis, Relays};
 use tidewater_scenario::lie::{Lie, Role};
 use tidewater_validator::{Command, SealedHeader, Time, Validator};
 
+use super::epochs::Herald;
 use super::plot::{Plot, send};
 use super::post::Post;
 use super::slices::Slice;
@@ -38,7 +39,8 @@ struct Told {
 pub(super) struct Leader {
     pub(super) hoard: Hoard,
     pub(super) geography: Geography,
-    relays: Relays,
+    pub(super) herald: Herald,
+    pub(super) relays: Relays,
     told: Told,
     /// The headers of the latest final blocks, of which one may be a stale parent.
     finals: BTreeMap<BlockId, Header>,
@@ -52,7 +54,8 @@ impl Leader {
         Self {
             hoard: Hoard::default(),
             geography: Geography::default(),
-            relays: Relays::new(plot.committee(), plot.chain().genesis().parameters.relay_cap_percent),
+            herald: Herald::default(),
+            relays: plot.relays(),
             told: Told::default(),
             finals: BTreeMap::from([(plot.chain().genesis_block(), Header::GENESIS)]),
             taken_over: BTreeSet::new(),
@@ -132,6 +135,10 @@ impl Leader {
             Lie::StaleParent => {
                 let stale = self.told.stale.get_or_insert_with(|| stale_parent(plot, validator, &slice));
                 slice.basis = Basis::On(stale.0);
+                post.by_relays(slice.pieces(plot), plot);
+            }
+            Lie::FalseEpoch => {
+                self.herald.announce(plot, &mut slice);
                 post.by_relays(slice.pieces(plot), plot);
             }
             Lie::RepairStorm => {
@@ -215,7 +222,7 @@ fn strikes(lie: Lie, plot: &Plot, slice: &Slice) -> bool {
         }
         _ if slice.slot < first_slot => false,
         Lie::StaleParent => true,
-        Lie::EquivocateLast => slice.last,
+        Lie::EquivocateLast | Lie::FalseEpoch => slice.last,
         Lie::EquivocateFlag if plot.lie == Lie::Fork => slice.last,
         // A slice that names no parent cannot end a valid block.
         Lie::EquivocateFlag => slice.last || (slice.index >= index && slice.basis.parent().is_some()),

@@ -6,6 +6,7 @@
 mod ahead;
 mod aimed;
 mod archivist;
+mod epochs;
 mod leader;
 mod mangle;
 mod peer;
@@ -87,6 +88,9 @@ impl Machine for Liar {
         let event = self.overhear(now, blind_to_congestion(event), out);
         let mut commands = std::mem::take(&mut self.commands);
         self.validator.handle(now, event, &mut commands);
+        if self.plot.follow(&self.validator) {
+            self.leader.relays = self.plot.relays();
+        }
         for command in commands.drain(..) {
             match command {
                 Command::Send { to, messages, .. } => self.rewrite(now, to.as_slice(), messages, out),
@@ -98,6 +102,7 @@ impl Machine for Liar {
         }
         self.commands = commands;
         self.release(now, out);
+        self.leader.herald.spread_rumours(now, &mut self.plot, out);
         self.peer.flood(now, &mut self.plot, self.validator.ledger().tip(), out);
     }
 
@@ -132,6 +137,12 @@ impl Liar {
             Event::Message { message: Message::Welcome(welcome), .. } => welcome.forgotten = None,
             // It costs nothing, so every liar does it.
             Event::Clock(reading) => *reading = self.plot.false_clock(self.present_slot(), *reading),
+            Event::Message { from, message: Message::Epoch(it) } => {
+                self.leader.herald.hear(&mut self.plot, *from, it, out)
+            }
+            Event::Message { from, message: Message::Witnessed(seal, _) } if !self.plot.is_liar(*from) => {
+                self.leader.herald.see(&seal.header)
+            }
             Event::Submit { batch, .. } => self.leader.hoard.see(batch.transfers()),
             Event::Message { from, message: Message::Votes(votes) } => {
                 self.voter.echo(&self.plot, *from, votes, out);
@@ -172,6 +183,7 @@ impl Liar {
     }
 
     fn watch(&mut self, now: Time, command: &Command) {
+        self.leader.herald.watch(command);
         match command {
             Command::Run(job) => {
                 if let Some(slice) = slices::Slice::of(job, self.validator.ledger()) {
@@ -249,6 +261,7 @@ impl Liar {
                 peer::on_served(&mut self.plot, slot, message)
             }
             Message::Snapshot(message) => self.forger.on_send(&mut self.plot, slot, message),
+            Message::Epoch(_) => epochs::on_send(&self.plot, slot, message),
             other => Fate::Send(other),
         }
     }

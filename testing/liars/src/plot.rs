@@ -8,8 +8,9 @@ use rand::seq::SliceRandom;
 use rand::{Rng, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 use tidewater_chain::{Chain, Committee, Signer, Slot, Stake, UnixMs, ValidatorId, Verifier, Window};
+use tidewater_rotor::Relays;
 use tidewater_scenario::lie::{Lie, Role};
-use tidewater_validator::{Command, Message, Recipients, SealedHeader};
+use tidewater_validator::{Command, Message, Recipients, SealedHeader, Validator};
 
 /// The share of the stake that a repair storm keeps a block from.
 const STORM_PERCENT: u64 = 39;
@@ -28,6 +29,8 @@ pub(super) struct Plot {
     /// For each role, the lies to draw from.
     repertoire: [Vec<Lie>; 4],
     hasher: FixedState,
+    /// The first slot of the epoch that the validator inside is in.
+    first_slot: Slot,
 }
 
 impl Plot {
@@ -55,7 +58,7 @@ impl Plot {
             parts.filter(|part| part.is_told_as(role) && (forges || !part.is_forgery())).collect()
         });
         let hasher = FixedState::with_seed(rng.random());
-        Self { lie, me, signer, verifier, gang, rng, repertoire, hasher }
+        Self { lie, me, signer, verifier, gang, rng, repertoire, hasher, first_slot: 1 }
     }
 
     pub(super) fn chain(&self) -> &Chain {
@@ -63,7 +66,16 @@ impl Plot {
     }
 
     pub(super) fn committee(&self) -> &Committee {
-        self.chain().genesis_committee()
+        self.chain().committee(self.first_slot)
+    }
+
+    /// Goes by the committee that `validator` does, and says whether that is another now.
+    pub(super) fn follow(&mut self, validator: &Validator) -> bool {
+        std::mem::replace(&mut self.first_slot, validator.first_slot()) != self.first_slot
+    }
+
+    pub(super) fn relays(&self) -> Relays {
+        Relays::new(self.committee(), self.chain().genesis().parameters.relay_cap_percent)
     }
 
     pub(super) fn is_liar(&self, validator: ValidatorId) -> bool {

@@ -100,7 +100,11 @@ impl Slice {
     }
 
     /// Another version, with a transfer less. An empty slice differs in its padding, and so gives the same block.
+    /// Of an announcement, the other version is an ordinary block.
     pub(super) fn other_contents(&self) -> Self {
+        if let Basis::Announcing(parent, _) = self.basis {
+            return Self { basis: Basis::AloneOn(parent), ..self.clone() };
+        }
         match self.transfers.split_last() {
             Some((_, fewer)) => self.holding(fewer.to_vec()),
             None => Self { padding: 64, ..self.clone() },

@@ -2,7 +2,7 @@
 
 use std::collections::BTreeSet;
 
-use tidewater_chain::{Batch, BlockId, Body, Header, Register, Transfer};
+use tidewater_chain::{Batch, BlockId, BlockKind, Body, Header, Register, Transfer};
 use tidewater_rotor::Basis;
 use tidewater_validator::SealedHeader;
 
@@ -17,7 +17,9 @@ impl Version {
     /// Adds a slice, unless the block has ended.
     pub(super) fn push(&mut self, slice: Slice) {
         if self.0.last().is_none_or(|before| !before.last) {
-            self.0.retain(|_| !(slice.last && matches!(slice.basis, Basis::AloneOn(_))));
+            self.0.retain(|_| {
+                !(slice.last && matches!(slice.basis, Basis::AloneOn(_) | Basis::Announcing(..)))
+            });
             self.0.push(slice);
         }
     }
@@ -47,9 +49,15 @@ impl Version {
             slices: self.0.len() as u16,
             transfers: body.transfers().len() as u32,
             root: body.tree().root(),
-            register: Register::new(body.ids()).root(),
+            register: match self.0.last().map(|slice| slice.basis) {
+                Some(Basis::Announcing(_, change)) => change,
+                _ => Register::new(body.ids()).root(),
+            },
             ..like
         };
+        // Whatever slices follow a boundary block make a suffix block.
+        let is_suffix = like.kind() == BlockKind::Suffix && parent == like.parent;
+        let header = if is_suffix { Header { slices: header.slices, ..like } } else { header };
         SealedHeader::new(header.id(&chain_id), header, &*plot.signer)
     }
 }

@@ -83,6 +83,8 @@ pub enum Lie {
     RepairStorm,
     /// Attests to false snapshots, offers forged and old certificates, and serves false fragments, few, or none.
     FalseSnapshot,
+    /// Announces junk and stale changes of committee, claims later epochs and false ends, and serves endless documents.
+    FalseEpoch,
     /// Changes the fields of its messages to extreme values, replays old ones, and makes blocks that no honest leader would.
     Mangle,
 
@@ -200,6 +202,7 @@ impl Lie {
     pub fn is_told_as(self, role: Role) -> bool {
         match self {
             Self::Example44 => matches!(role, Role::Leader | Role::Voter),
+            Self::FalseEpoch => matches!(role, Role::Leader | Role::Peer),
             Self::RepairStorm => role != Role::Voter,
             _ if self < Self::DoubleVotes => role == Role::Leader,
             _ if self < Self::DropPieces => role == Role::Voter,

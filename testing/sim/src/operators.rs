@@ -1,10 +1,11 @@
 //! Plays the operators of a chain whose committee changes, and springs the faults that wait for each change.
 
+use rand::Rng;
 use rand::seq::IteratorRandom;
 use tidewater_chain::testing::TestChain;
 use tidewater_chain::{
-    BlockKind, Change, EpochChangeProof, EpochNumber, EpochRecord, Member, Parameter, Record, SignedVote,
-    ValidatorId, Vote, epoch_of,
+    BlockKind, Change, EpochChangeProof, EpochNumber, EpochRecord, Member, Parameter, Proposal, Record,
+    SignedVote, ValidatorId, Vote, epoch_of,
 };
 use tidewater_validator::{Event, Message};
 
@@ -24,6 +25,11 @@ impl World<'_> {
             || !(is_founder || self.operators.starts.get(&host).is_some_and(|&at| self.now >= at))
     }
 
+    pub(super) fn awaits_an_epoch(&self) -> bool {
+        self.plan.succession.is_some()
+            && !self.operators.passed.contains(&(self.plan.last_epoch(), Moment::Begun))
+    }
+
     /// Hands the next proposal to one validator, again and again until it has passed.
     pub(super) fn operate(&mut self) -> Verdict {
         let (Some(succession), chain) = (&self.plan.succession, &self.cluster.chain) else { return Ok(()) };
@@ -35,7 +41,8 @@ impl World<'_> {
                 .for_each(|it| self.cluster.tell(it.verifier.chain()));
         }
         let Some(steps) = succession.changes.get(latest.number as usize) else { return Ok(()) };
-        let approved = self.operators.approved.entry(latest.number + 1).or_insert_with(|| {
+        let is_rival = succession.has_rivals && self.rng.random();
+        let approved = self.operators.approved.entry((latest.number + 1, is_rival)).or_insert_with(|| {
             let mut unused = succession.stakes()[latest.number as usize].len()..;
             let mut entry = || self.cluster.entry(unused.next().expect("there is no last"));
             let member = |id| latest.committee.member(id).expect("a plan names members");
@@ -47,12 +54,14 @@ impl World<'_> {
             };
             let test = TestChain { chain: chain.clone(), allocations: Vec::new() };
             let settings = self.plan.money.settings(Some(chain)).into_iter().chain([Parameter::Protocol(2)]);
-            test.approve(test.propose(steps.iter().map(change).chain(settings.map(Change::Set)).collect()))
+            let proposal = test.propose(steps.iter().map(change).chain(settings.map(Change::Set)).collect());
+            test.approve(Proposal { expires: proposal.expires + u64::from(is_rival), ..proposal })
         });
         let event = Event::Proposal(Box::new(approved.clone()));
         let members = (0..self.hosts.len()).filter(|&host| latest.committee.contains(self.hosts[host].id));
-        // Seldom, so that it has to spread by itself.
-        let host = members.choose(&mut self.rng).filter(|_| rand::Rng::random_ratio(&mut self.rng, 1, 6));
+        // Seldom, so that it has to spread by itself. But rivals must both be about.
+        let host =
+            members.choose(&mut self.rng).filter(|_| succession.has_rivals || self.rng.random_ratio(1, 6));
         host.map_or(Ok(()), |host| self.deliver(host, Input::Event(Box::new(event))))
     }
 
@@ -62,6 +71,12 @@ impl World<'_> {
         match record {
             Record::Epoch(EpochRecord::Change(change)) => {
                 self.operators.boundaries.insert(u64::from(change.epoch) - 1, change.boundary_height);
+                let announced = &mut self.operators.announced;
+                if announced.iter().any(|it| it.0 == change.epoch)
+                    & announced.insert((change.epoch, change.hash(&chain.id())))
+                {
+                    self.oracle.paths.reach("epoch: rival changes are announced");
+                }
                 self.reach(change.epoch, Moment::Announced);
             }
             Record::Epoch(EpochRecord::Proof(proof)) => {
@@ -97,6 +112,14 @@ impl World<'_> {
                     "{proven:?} after {known:?}"
                 );
                 chain.on_final(&end.boundary);
+                let mut losers = self
+                    .operators
+                    .candidates
+                    .iter()
+                    .filter(|it| epoch_of(it.slot) == end.epoch() && Ok(**it) != proven);
+                if losers.any(|&it| self.oracle.is_certified(it)) {
+                    self.oracle.paths.reach("epoch: a certified boundary block loses to another");
+                }
                 self.oracle.paths.reach(match end.suffix {
                     Some(_) => "epoch: ended by a suffix block",
                     None => "epoch: ended by its boundary block",
@@ -110,6 +133,7 @@ impl World<'_> {
                 if header.height + succession.stifled > boundary {
                     self.operators.stifled.insert(header.slot);
                 }
+                self.operators.candidates.extend((header.height == boundary).then(|| header.id(&chain.id())));
                 if header.height + 2 >= boundary {
                     self.reach(epoch_of(header.slot) as EpochNumber + 1, Moment::Near);
                 }

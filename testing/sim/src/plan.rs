@@ -187,7 +187,12 @@ impl Plan {
 
     /// The most honest stake that may be missing while the chain must still move.
     pub(super) fn most_absent(&self) -> Stake {
-        if self.byzantine.is_empty() { self.under(40) } else { self.total() / 5 }
+        self.most_absent_of(self.total())
+    }
+
+    /// The same, in a committee with this `total`.
+    pub(super) fn most_absent_of(&self, total: Stake) -> Stake {
+        if self.byzantine.is_empty() { (total * 40 - 1) / 100 } else { total / 5 }
     }
 
     pub(super) fn total(&self) -> Stake {

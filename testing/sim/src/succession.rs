@@ -2,7 +2,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use tidewater_chain::{ApprovedProposal, EpochNumber, Height, Slot, Stake, ValidatorId};
+use tidewater_chain::{ApprovedProposal, BlockId, EpochNumber, Hash, Height, Slot, Stake, ValidatorId};
 
 use super::faults::Fault;
 use super::{HostId, Micros};
@@ -46,6 +46,8 @@ pub(super) struct Succession {
     pub(super) leavers_stop: bool,
     /// Whether they are switched off when their archivists say that they may be.
     pub(super) released_stop: bool,
+    /// Whether each proposal has a rival, which differs only in its expiry.
+    pub(super) has_rivals: bool,
 }
 
 impl Succession {
@@ -58,6 +60,7 @@ impl Succession {
             lateness: 0,
             leavers_stop: false,
             released_stop: false,
+            has_rivals: false,
         }
     }
 
@@ -86,11 +89,14 @@ impl Succession {
 /// What a run has seen of its changes so far.
 #[derive(Default)]
 pub(super) struct Operators {
-    /// The proposal that is to begin each epoch.
-    pub(super) approved: BTreeMap<EpochNumber, ApprovedProposal>,
+    /// The proposal that is to begin each epoch, and its rival.
+    pub(super) approved: BTreeMap<(EpochNumber, bool), ApprovedProposal>,
     pub(super) passed: BTreeSet<(EpochNumber, Moment)>,
     /// The boundary height that was last announced for the end of each epoch.
     pub(super) boundaries: BTreeMap<u64, Height>,
+    /// The changes that have been announced, and the blocks at a boundary's height.
+    pub(super) announced: BTreeSet<(EpochNumber, Hash)>,
+    pub(super) candidates: BTreeSet<BlockId>,
     pub(super) stifled: BTreeSet<Slot>,
     /// When each host may first start, if it is a newcomer's.
     pub(super) starts: BTreeMap<HostId, Micros>,

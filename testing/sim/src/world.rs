@@ -156,7 +156,8 @@ impl<'a> World<'a> {
                 self.network.heal();
             }
             Happening::Client
-                if self.plan.transfers_per_s > 0 && self.now < self.plan.heal_at + LAST_ORDERS =>
+                if self.plan.transfers_per_s > 0
+                    && (self.now < self.plan.heal_at + LAST_ORDERS || self.awaits_an_epoch()) =>
             {
                 let host = self.rng.random_range(0..self.hosts.len());
                 self.submit(host, 1)?;
@@ -202,7 +203,7 @@ impl<'a> World<'a> {
             if host.honest && status.as_ref().is_some_and(|status| status.stall.is_some()) {
                 self.oracle.paths.reach("stall: reported");
             } else if !host.honest && status.is_none_or(|status| status.phase != Phase::Voting) {
-                idle_liars += self.plan.stake_of([&host.id]);
+                idle_liars += self.oracle.committee().stake(host.id);
             }
         }
         self.oracle.review(self.now, &running, idle_liars)
@@ -230,8 +231,9 @@ impl<'a> World<'a> {
             host.honest
                 && host.status(self.now).is_some_and(|it| it.phase == Phase::Voting && it.stall.is_none())
         };
-        let moving = self.plan.stake_of(self.hosts.iter().filter(moves).map(|host| &host.id));
-        self.now >= self.plan.heal_at && moving > self.plan.under(60)
+        let committee = self.oracle.committee();
+        let moving = self.hosts.iter().filter(moves).map(|host| committee.stake(host.id)).sum();
+        self.now >= self.plan.heal_at && committee.reaches(moving, 60)
     }
 
     pub(super) fn confirm_disk(&mut self, index: HostId) -> Verdict {

@@ -205,3 +205,13 @@ fn retired_keys_cannot_vouch_for_a_catalogue_before_the_members_have_answered() 
     (5..9).for_each(|id| world.start(id));
     check_all_blocks(&mut world, 4);
 }
+
+/// The hash is of the file that release 0.1.0 writes in this world.
+#[test]
+fn a_file_from_before_any_change_has_the_bytes_of_the_first_release() {
+    let world = World::archived(&[3, 1, 4, 2], &BLOCKS);
+    assert_eq!(
+        Hash::of(&[&world.members[1].disk.files[&0]]).to_string(),
+        "446b8b78c955955001156abcb4811e13e85c20acf85123bf1a7e1805954b0de2"
+    );
+}

@@ -19,7 +19,7 @@ use std::sync::Arc;
 
 use tidewater_chain::{Batch, Block, BlockId, Committee, Header, Slot, ValidatorId};
 use tidewater_ledger::Ledger;
-use tidewater_rotor::{BlockReply, Relays};
+use tidewater_rotor::{BlockReply, Piece, Relays, Via};
 use tidewater_votor::Votor;
 
 pub(crate) use self::announcements::Successor;
@@ -58,6 +58,8 @@ pub(crate) struct Blocks {
     pub(crate) receiver: Receiver,
     pub(crate) executor: Executor,
     pub(crate) resolver: Resolver,
+    /// The last epoch's receiver, until its boundary block in this slot is here. Its certificates can overtake its pieces.
+    previous: Option<(Slot, Receiver)>,
 }
 
 /// What concerns more than one part.
@@ -74,17 +76,35 @@ impl Blocks {
             receiver: Receiver::new(cx, committee, relays),
             executor: Executor::new(cx, ledger, logged),
             resolver: Resolver::new(cx),
+            previous: None,
         }
     }
 
     /// Turns to the pieces of the epoch that begins with `first_slot`, and says again which of its blocks are executed.
-    pub(crate) fn begin_epoch(&mut self, cx: &mut Context, committee: &Committee, first_slot: Slot) {
-        self.receiver = Receiver::new(cx, committee, &cx.relays(committee));
+    pub(crate) fn begin_epoch(
+        &mut self,
+        cx: &mut Context,
+        committee: &Committee,
+        (boundary, first_slot): (Slot, Slot),
+    ) {
+        let receiver = Receiver::new(cx, committee, &cx.relays(committee));
+        self.previous = Some((boundary, std::mem::replace(&mut self.receiver, receiver)));
         self.executor.repeat_executed(first_slot);
     }
 
+    /// Whether `piece` is of the boundary block that is still awaited.
+    pub(crate) fn is_late(&self, piece: &Piece) -> bool {
+        self.previous.as_ref().is_some_and(|&(slot, _)| piece.may_be_of(slot))
+    }
+
+    pub(crate) fn on_late_piece(&mut self, cx: &mut Context, from: ValidatorId, piece: &Piece) {
+        if let Some((slot, receiver)) = &mut self.previous {
+            receiver.take(cx, from, &piece.clone().near(*slot), Via::Relay);
+        }
+    }
+
     pub(crate) fn poll(&mut self) -> Option<Output> {
-        while let Some(finding) = self.receiver.poll() {
+        while let Some(finding) = self.receiver.poll().or_else(|| self.previous.as_mut()?.1.poll()) {
             match finding {
                 Finding::Rebuilding(slot) => self.executor.on_rebuilding(slot),
                 Finding::Equivocation(slot) => {
@@ -102,6 +122,7 @@ impl Blocks {
         // One who is closing a gap keeps the slices that come meanwhile, or it would have to fetch those blocks too.
         self.receiver.move_to(cx, votor.ready_window(), self.executor.trails_by_over(cx, KEPT_SLOTS, votor));
         self.executor.move_to(cx, votor.ready_window());
+        self.previous.take_if(|(slot, _)| *slot <= cx.tip_slot);
     }
 
     /// See [`Resolver::fetch`], and then [`Executor::drop_needless`], which goes by what that has found to be wanted.
@@ -112,7 +133,9 @@ impl Blocks {
         consensus: &Consensus,
         sealed: impl Fn(BlockId) -> Option<Header>,
     ) {
-        self.resolver.fetch(cx, (peers, consensus), (&self.receiver, &mut self.executor), sealed);
+        let receiver = self.previous.as_ref().filter(|it| self.executor.held.in_slot(it.0).next().is_none());
+        let receiver = receiver.map_or(&self.receiver, |it| &it.1);
+        self.resolver.fetch(cx, (peers, consensus), (receiver, &mut self.executor), sealed);
         self.executor.drop_needless(cx, consensus.votor());
     }
 

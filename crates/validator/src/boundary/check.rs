@@ -3,7 +3,8 @@
 use std::sync::Arc;
 
 use tidewater_chain::{
-    ApprovedProposal, Chain, EndProof, Epoch, EpochChange, EpochError, ProposalError, ValidatorId, Verifier,
+    ApprovedProposal, Chain, Domain, EndProof, Epoch, EpochChange, EpochChangeProof, EpochError, EpochNumber,
+    Hash, ProposalError, ValidatorId, Verifier,
 };
 
 use super::Document;
@@ -37,6 +38,10 @@ pub(super) enum Finding {
     /// Nothing, if it is forged.
     End(Option<Box<EndProof>>),
     Forged,
+    /// The change with this hash is of a later protocol. It may never become final.
+    NewChange(Hash),
+    /// The change to this epoch is, and is final.
+    NewEpoch(EpochNumber),
     /// It is of an epoch or a protocol that we do not know, which is no fault of the sender's.
     Unusable,
 }
@@ -62,19 +67,31 @@ fn check_document(verifier: &dyn Verifier, document: Document, bytes: &[u8]) -> 
             (approved.proposal.hash(&chain.id()) == hash).then(|| check_proposal(chain, approved))?
         }
         Document::Change(hash) => {
-            let change: EpochChange = borsh::from_slice(bytes).ok()?;
-            let before = change.epoch.checked_sub(1).filter(|_| change.hash(&chain.id()) == hash)?;
-            match chain.epoch(before.into()).map(|epoch| change.approved.check(chain, epoch)) {
+            (Hash::of(&[&Domain::Epoch.message(&chain.id(), &()), bytes]) == hash).then_some(())?;
+            // A later protocol may have kinds of change that we cannot even decode.
+            let Ok(change) = borsh::from_slice::<EpochChange>(bytes) else {
+                return Some(Finding::NewChange(hash));
+            };
+            match chain
+                .epoch(change.epoch.checked_sub(1)?.into())
+                .map(|epoch| change.approved.check(chain, epoch))
+            {
+                Some(Err(ProposalError::NewProtocol(_))) => Finding::NewChange(hash),
                 Some(Ok(_)) => Finding::Change(Arc::new(change)),
                 Some(Err(error)) => refusal(&error),
                 None => Finding::Unusable,
             }
         }
-        Document::Proof(number) => match chain.check_change(borsh::from_slice(bytes).ok()?, verifier) {
-            Ok(epoch) => (epoch.number == number).then(|| Finding::Epoch(Box::new(epoch)))?,
-            Err(EpochError::Proposal(error)) => refusal(&error),
-            Err(_) => Finding::Forged,
-        },
+        Document::Proof(number) => {
+            let proof =
+                borsh::from_slice(bytes).ok().filter(|it: &EpochChangeProof| it.change.epoch == number)?;
+            match chain.check_change(proof, verifier) {
+                Ok(epoch) => Finding::Epoch(Box::new(epoch)),
+                Err(EpochError::Proposal(ProposalError::NewProtocol(_))) => Finding::NewEpoch(number),
+                Err(EpochError::Proposal(error)) => refusal(&error),
+                Err(_) => Finding::Forged,
+            }
+        }
     })
 }
 

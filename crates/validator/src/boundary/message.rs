@@ -21,6 +21,8 @@ pub enum EpochMessage {
     Status {
         /// The latest epoch that it knows of.
         known: EpochNumber,
+        /// That epoch's hash.
+        hash: Hash,
         /// The one that it is in.
         active: EpochNumber,
     },

@@ -8,8 +8,8 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use tidewater_chain::{
-    ApprovedProposal, Chain, EndProof, EpochChange, EpochNumber, EpochRecord, Hash, Header, Height,
-    MAX_VALIDATORS, Record, ValidatorId, epoch_of,
+    ApprovedProposal, BlockKind, Chain, EndProof, EpochChange, EpochNumber, EpochRecord, Hash, Header,
+    Height, MAX_VALIDATORS, Record, ValidatorId, epoch_of,
 };
 use tidewater_rotor::Budget;
 
@@ -19,7 +19,7 @@ use self::download::Downloads;
 pub use self::message::{Document, EpochMessage};
 use crate::context::Context;
 use crate::view::View;
-use crate::{Job, Message, Time};
+use crate::{Halt, Job, Message, Time};
 
 /// The datagrams a second that one peer, and that all together, can have us send.
 const TO_ONE_PER_S: u64 = 400;
@@ -39,6 +39,7 @@ pub(crate) enum Output {
     End(Box<EndProof>),
     /// This peer sent something forged.
     Forger(ValidatorId),
+    Halt(Halt),
 }
 
 /// An approved proposal that could end the latest epoch.
@@ -131,7 +132,7 @@ impl Boundary {
         let (ours, known) = (active(view), cx.chain.latest_epoch().number);
         match message {
             EpochMessage::Want { document, from: first } => self.serve(cx, view, from, document, first),
-            EpochMessage::Status { known: theirs, active } => {
+            EpochMessage::Status { known: theirs, hash, active } => {
                 let end = self.end.clone().filter(|it| (active.into()..theirs.into()).contains(&it.epoch()));
                 let is_behind = theirs < known || (theirs == known && active > ours);
                 let answers =
@@ -147,6 +148,11 @@ impl Boundary {
                         Some(from)
                     };
                     source.into_iter().for_each(|peer| self.downloads.begin(cx, document, peer));
+                } else if theirs == ours + 1
+                    && cx.chain.epoch(theirs.into()).is_some_and(|it| it.hash != hash)
+                    && !view.peers.is_banned(from)
+                {
+                    self.downloads.begin(cx, Document::Proof(theirs), from);
                 }
             }
             _ if view.peers.is_banned(from) => {}
@@ -183,17 +189,34 @@ impl Boundary {
                 self.proposal = Some(Held { approved, hash, since, next_offer });
             }
             Finding::Change(change) => return Some(Output::Change(change)),
-            Finding::Epoch(epoch) => {
+            // Keys that have retired may have leaked since, and must not be able to stop us.
+            Finding::Epoch(epoch) if epoch.number > active(view) => {
+                let (number, hash) = (epoch.number, epoch.hash);
                 if cx.chain.add_epoch(*epoch) == Ok(true) {
                     self.send(cx, from, vec![Message::Epoch(status(cx, active(view)))], 0);
                 }
+                return rivalry(&cx.chain, number, hash).map(Output::Halt);
+            }
+            Finding::NewEpoch(number) if number > active(view) => {
+                return Some(Output::Halt(Halt::NewProtocol(number)));
+            }
+            Finding::NewChange(hash) => {
+                let held = view.blocks.held();
+                let mut proven =
+                    held.final_headers(view.ledger().tip()).chain(held.final_suffix().map(|it| it.0));
+                let header = proven.find(|it| it.kind() != BlockKind::Ordinary && it.register == hash)?;
+                return Some(Output::Halt(Halt::NewProtocol(epoch_of(header.slot) as EpochNumber + 1)));
             }
             Finding::End(proof) => {
                 self.is_checking_end = false;
                 return Some(proof.map_or(Output::Forger(from), Output::End));
             }
             Finding::Forged if from != cx.me => return Some(Output::Forger(from)),
-            Finding::Proposal(_) | Finding::Forged | Finding::Unusable => {}
+            Finding::Proposal(_)
+            | Finding::Epoch(_)
+            | Finding::NewEpoch(_)
+            | Finding::Forged
+            | Finding::Unusable => {}
         }
         None
     }
@@ -249,9 +272,8 @@ impl Boundary {
     /// To be called on every tick.
     pub(crate) fn tick(&mut self, cx: &mut Context, view: View) {
         let (latest, height) = (cx.chain.latest_epoch(), view.ledger().tip().height);
-        let (known, previous) = (latest.number, latest.hash);
         self.proposal.take_if(|it| {
-            it.approved.proposal.previous != previous || it.approved.proposal.expires <= height
+            it.approved.proposal.previous != latest.hash || it.approved.proposal.expires <= height
         });
         if let Some(held) = self.proposal.as_mut().filter(|it| cx.now >= it.next_offer) {
             held.next_offer = cx.now + cx.spaced(OFFER_INTERVAL);
@@ -263,7 +285,7 @@ impl Boundary {
             Document::Change(hash) => {
                 view.blocks.held().announcements.awaited().any(|it| it.register == hash)
             }
-            Document::Proof(number) => number > known,
+            Document::Proof(number) => number > active(view),
         });
     }
 
@@ -307,12 +329,19 @@ impl Boundary {
     }
 }
 
+/// Why we must stop, if a change with this `hash` is proven and we know of another to that `epoch`.
+pub(crate) fn rivalry(chain: &Chain, epoch: EpochNumber, hash: Hash) -> Option<Halt> {
+    let ours = chain.epoch(epoch.into())?.hash;
+    (ours != hash).then_some(Halt::RivalChanges(epoch, [ours, hash]))
+}
+
 fn active(view: View) -> EpochNumber {
     epoch_of(view.votor().first_slot()) as EpochNumber
 }
 
 fn status(cx: &Context, active: EpochNumber) -> EpochMessage {
-    EpochMessage::Status { known: cx.chain.latest_epoch().number, active }
+    let latest = cx.chain.latest_epoch();
+    EpochMessage::Status { known: latest.number, hash: latest.hash, active }
 }
 
 fn check(cx: &mut Context, from: ValidatorId, task: Task) {

@@ -4,6 +4,7 @@ use std::collections::VecDeque;
 use std::sync::Arc;
 
 use rand::Rng;
+use rand::seq::IteratorRandom;
 use tidewater_chain::{
     Announcement, BlockKind, Chain, Committee, EndProof, EpochChange, EpochChangeProof, EpochNumber,
     EpochRecord, Header, Record, Recovered, SLOTS_PER_WINDOW, SignedVote, Slot, ValidatorId, epoch_of,
@@ -11,7 +12,7 @@ use tidewater_chain::{
 use tidewater_votor::{Checked, SLOTS_KEPT_BELOW_READY};
 
 use crate::blocks::Successor;
-use crate::boundary::{EpochChecked, Output};
+use crate::boundary::{EpochChecked, Output, rivalry};
 use crate::consensus::{self, Consensus};
 use crate::epoch::{Draws, Epoch};
 use crate::replies::Replies;
@@ -80,7 +81,8 @@ impl Validator {
         epoch_of(self.first_slot()) as EpochNumber
     }
 
-    fn first_slot(&self) -> Slot {
+    /// The first slot of the epoch that it is in.
+    pub fn first_slot(&self) -> Slot {
         self.epoch.consensus.votor().first_slot()
     }
 
@@ -98,7 +100,7 @@ impl Validator {
         self.cx.tuning.pace(&self.cx.chain, self.peers.committee(), self.cx.me)
     }
 
-    /// Whether our keys have left the committee for good. It then only tells sleepers of the epochs that it knows.
+    /// Whether our keys have left the committee for good. It then only learns of epochs, and tells sleepers of them.
     pub fn is_retired(&self) -> bool {
         self.crossing.is_retired
     }
@@ -138,6 +140,12 @@ impl Validator {
             self.crossing.early.push_back((from, message));
         } else if epoch.is_some() {
             self.on_late_message(from, message);
+        } else if let Message::Piece(piece) = &message
+            && self.blocks.is_late(piece)
+        {
+            if !self.peers.is_banned(from) {
+                self.blocks.on_late_piece(&mut self.cx, from, piece);
+            }
         } else if is_member || self.is_open_to_all(from, &message) {
             self.on_message(from, message);
         }
@@ -221,6 +229,7 @@ impl Validator {
             Some(Output::Change(change)) => self.blocks.executor.on_change(&mut self.cx, change),
             Some(Output::End(proof)) => self.activate(proof.boundary, Some(proof)),
             Some(Output::Forger(peer)) => self.peers.ban(&mut self.cx, peer),
+            Some(Output::Halt(halt)) => return self.halt(halt),
             None => {}
         }
         self.note_epochs();
@@ -289,13 +298,20 @@ impl Validator {
         let BlockKind::Reconfiguration(hash) = header.kind() else {
             return self.committer.announce_next(&mut self.cx, &self.blocks);
         };
-        if self.blocks.executor.require_change(&self.cx, &header) {
+        if self.has_final_change(&header) {
             self.committer.announce_next(&mut self.cx, &self.blocks);
             let change = self.blocks.held().announcements.change(&self.cx.chain, hash).cloned();
             if let Some((change, proof)) = change.zip(self.committer.announced_proof()) {
                 self.learn(change, Announcement::Reconfiguration(Arc::unwrap_or_clone(proof)));
             }
         }
+    }
+
+    /// Says whether the change that a final block names is here. If not it is fetched, unless we know of a rival.
+    fn has_final_change(&mut self, header: &Header) -> bool {
+        let rivalry = rivalry(&self.cx.chain, epoch_of(header.slot) as EpochNumber + 1, header.register);
+        rivalry.inspect(|&halt| self.halt(halt)).is_none()
+            && self.blocks.executor.require_change(&self.cx, header)
     }
 
     /// Takes a change whose approvals have been checked, and a block whose certificates have.
@@ -355,6 +371,17 @@ impl Validator {
         }
     }
 
+    /// All that a retired validator does by itself. Its archivist may yet have to hand its shares to a later committee.
+    pub(super) fn follow_epochs(&mut self) {
+        if self.cx.now >= self.next_tick {
+            self.next_tick = self.cx.now + self.cx.timing.stall;
+            self.boundary.tick(&mut self.cx, view!(self));
+            let member = self.cx.chain.latest_epoch().committee.ids().choose(&mut self.cx.rng);
+            let active = self.active_epoch();
+            member.into_iter().for_each(|member| self.boundary.ask(&mut self.cx, member, active));
+        }
+    }
+
     /// Has the changes fetched that blocks wait for, and ends the epoch if our own certificates or our ledger show its end.
     pub(super) fn watch_boundary(&mut self) {
         for header in Vec::from_iter(self.blocks.held().announcements.awaited().copied()) {
@@ -378,7 +405,7 @@ impl Validator {
         if let Some((suffix, finality)) =
             self.blocks.held().final_suffix().filter(|it| it.0.slot >= first_slot).cloned()
         {
-            self.blocks.executor.require_change(&self.cx, &suffix).then_some(())?;
+            self.has_final_change(&suffix).then_some(())?;
             let change = self.blocks.held().announcements.change(&self.cx.chain, suffix.register)?.clone();
             self.learn(change, Announcement::Suffix { header: suffix, finality: finality.clone() });
             let (held, tip) = (self.blocks.held(), self.ledger().tip());
@@ -459,7 +486,7 @@ impl Validator {
         let epoch = Epoch::new(&self.cx, committee, first_slot, block, &log, draws);
         self.crossing.previous = Some((std::mem::replace(&mut self.epoch, epoch).consensus, self.cx.now));
         self.reseat();
-        self.blocks.begin_epoch(&mut self.cx, committee, first_slot);
+        self.blocks.begin_epoch(&mut self.cx, committee, (boundary.slot, first_slot));
         self.forwarder.begin_epoch(committee);
         self.barrier.begin_epoch();
         self.cx.effects.note(Note::Activated(next.number));

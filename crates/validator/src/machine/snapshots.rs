@@ -39,7 +39,7 @@ impl Validator {
                 forgers.into_iter().for_each(|it| self.peers.ban(&mut self.cx, it))
             }
             Some(Output::Diverged(header)) => {
-                self.halt(Halt { block: header.id(&self.cx.chain.id()), rejection: None });
+                self.halt(Halt::Diverged(header.id(&self.cx.chain.id())));
             }
         }
     }

@@ -17,6 +17,8 @@ struct Cluster {
     now: Time,
     /// What each has announced.
     finals: [Vec<Header>; 5],
+    /// Changes what validator 0 sends.
+    lie: fn(&mut Message),
 }
 
 impl Cluster {
@@ -57,6 +59,7 @@ impl Cluster {
             test,
             now: Time::ZERO,
             finals: Default::default(),
+            lie: |_| {},
         }
     }
 
@@ -72,7 +75,8 @@ impl Cluster {
             };
             for command in commands.drain(..) {
                 match command {
-                    Command::Send { to, messages, .. } => {
+                    Command::Send { to, mut messages, .. } => {
+                        messages.iter_mut().filter(|_| id == 0).for_each(self.lie);
                         for &peer in to.as_slice() {
                             events.extend(messages.iter().map(|it| (peer, arrival(it))));
                         }
@@ -134,4 +138,15 @@ fn a_later_epoch_whose_first_leader_is_dead_builds_on_the_boundary_block_in_the_
     let blocks = cluster.first_blocks();
     assert_eq!((blocks[0].parent, blocks[0].skipped_slots()), (cluster.boundary, first..next));
     assert_eq!(blocks.iter().map(|it| it.transfers).sum::<u32>(), 1);
+}
+
+#[test]
+fn a_liar_who_calls_an_unused_slot_final_keeps_nobody_from_voting_after_a_restart_of_all() {
+    let mut cluster = Cluster::at_epoch(1);
+    cluster.lie = |message| {
+        if let Message::Welcome(welcome) = message {
+            welcome.finalized = SLOTS_PER_EPOCH - 1;
+        }
+    };
+    assert_eq!(cluster.first_blocks()[0].parent, cluster.boundary);
 }

@@ -62,6 +62,10 @@ impl Presence {
         probed_at.is_some_and(|at| now >= at.max(contact_at + self.timing.remeasure) + self.timing.stall)
     }
 
+    pub(super) fn forget(&mut self, peer: ValidatorId) {
+        self.peers[usize::from(peer)] = Peer::default();
+    }
+
     pub(super) fn hear(&mut self, now: Time, peer: ValidatorId) {
         self.on_contact(now, peer);
         let peer = &mut self.peers[usize::from(peer)];

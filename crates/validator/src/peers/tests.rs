@@ -225,3 +225,21 @@ fn a_large_committee_sends_nothing_to_peers_that_answer_no_pings_unless_they_are
     assert_eq!(reached(300, 240), [239, 240]);
     assert_eq!([reached(300, 170), reached(100, 80)], [[299; 2], [99; 2]]);
 }
+
+#[test]
+fn new_keys_inherit_neither_the_ban_nor_the_distance_of_their_id() {
+    let Bench { mut cx, mut peers, committee, .. } = Bench::new(&[1; 3]);
+    let stamp = peers.stamp(cx.now);
+    cx.now += Duration::from_millis(80);
+    for peer in [1, 2] {
+        peers.on_pong(&cx, peer, stamp, false);
+        peers.ban(&mut cx, peer);
+    }
+    let fewer = Bench::new(&[1; 2]).committee;
+    peers.reseat(&mut cx, &fewer, &fewer);
+    peers.reseat(&mut cx, &committee, &committee);
+    assert_eq!(
+        [1, 2].map(|it| (peers.is_banned(it), peers.presence.is_measured(it))),
+        [(true, true), (false, false)]
+    );
+}

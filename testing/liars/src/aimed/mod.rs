@@ -145,7 +145,7 @@ impl Aimed {
             Lie::Relapse => Box::new(relapse::Relapse::default()),
             _ => Box::new(loiter::Loiter::default()),
         };
-        let relays = Relays::new(plot.committee(), plot.chain().genesis().parameters.relay_cap_percent);
+        let relays = plot.relays();
         let (geography, timetable) = Default::default();
         let scene = Scene { now: Time::ZERO, validator, plot, relays, geography, timetable };
         Self { scene, tactic, window: None, next_step: Time::ZERO }
@@ -154,6 +154,9 @@ impl Aimed {
 
 impl Machine for Aimed {
     fn handle(&mut self, now: Time, event: Event, out: &mut Vec<Command>) {
+        if self.scene.plot.follow(&self.scene.validator) {
+            self.scene.relays = self.scene.plot.relays();
+        }
         let mut event = crate::blind_to_congestion(event);
         let Self { scene, tactic, .. } = self;
         scene.now = now;

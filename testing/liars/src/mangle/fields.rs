@@ -10,12 +10,14 @@ use rand::seq::{IndexedRandom, SliceRandom};
 use rand_chacha::ChaCha8Rng;
 use tidewater_archive as archive;
 use tidewater_chain::{
-    Aggregate, BlockId, BlockTime, Certificate, Claim, Finality, Hash, Header, Height, Manifest, SignedVote,
-    Signers, SliceHeader, Slot, SnapshotCertificate, Transfer, Vote,
+    Aggregate, BlockId, BlockTime, Certificate, Claim, EndProof, Finality, Hash, Header, Height, Manifest,
+    SignedVote, Signers, SliceHeader, Slot, SnapshotCertificate, Transfer, Vote,
 };
 use tidewater_rotor::{BlockReply, BlockRequest, Piece, PieceRequest, PieceSet};
 use tidewater_snapshot as snapshot;
-use tidewater_validator::{Ask, Hello, LoggedVotes, Message, Reminder, Report, SealedHeader, Welcome};
+use tidewater_validator::{
+    Ask, Document, EpochMessage, Hello, LoggedVotes, Message, Reminder, Report, SealedHeader, Welcome,
+};
 
 const BLOCKS_KNOWN: usize = 48;
 
@@ -114,6 +116,7 @@ structs! {
     BlockTime: unix_ms leader_ms leap_ms leap_support;
     SliceHeader: slot index last needed spare piece_bytes;
     SealedHeader: header;
+    EndProof: boundary suffix finality;
     SignedVote: vote;
     Aggregate: signers;
     Certificate: claim votes fallback_votes;
@@ -162,7 +165,7 @@ macro_rules! opaque {
     )+};
 }
 
-opaque!(Signers PieceSet LoggedVotes Transfer archive::Custody RangeInclusive<u32>);
+opaque!(Document Signers PieceSet LoggedVotes Transfer archive::Custody RangeInclusive<u32>);
 
 impl Mangle for bool {
     fn mangle(&mut self, _: &mut Dice) {
@@ -380,10 +383,21 @@ impl Mangle for archive::Message {
     }
 }
 
+impl Mangle for EpochMessage {
+    fn mangle(&mut self, dice: &mut Dice) {
+        match self {
+            Self::Status { known, hash, active } => one_of!(dice; known, hash, active),
+            Self::End(it) => it.mangle(dice),
+            Self::Offer(hash) => hash.mangle(dice),
+            Self::Want { document, from } => one_of!(dice; document, from),
+            Self::Part { document, index, parts, bytes } => one_of!(dice; document, index, parts, bytes),
+        }
+    }
+}
+
 impl Mangle for Message {
     fn mangle(&mut self, dice: &mut Dice) {
         match self {
-            Message::Epoch(_) => {}
             _ if dice.one_in(10) => mangle_bytes(self, dice),
             Self::Votes(votes) => votes.mangle(dice),
             Self::Ready => *self = Self::Returning(dice.number(0, u64::MAX)),
@@ -408,6 +422,7 @@ impl Mangle for Message {
             Self::Words(seal, sum) => one_of!(dice; seal, sum),
             Self::Echo { slot, slice } => one_of!(dice; slot, slice),
             Self::Report(it) => it.mangle(dice),
+            Self::Epoch(it) => it.mangle(dice),
             Self::Archive(it) => it.mangle(dice),
             Self::Snapshot(it) => it.mangle(dice),
         }

@@ -20,8 +20,8 @@ use tidewater_ledger::Draft;
 use tidewater_rotor::{Basis, BlockReply, BlockRequest, Contents, Piece, PieceRequest, PieceSet};
 use tidewater_snapshot as snapshot;
 use tidewater_validator::{
-    Ask, Command, Event, Hello, Job, LoggedVotes, Machine, Message, Reminder, Report, SealedHeader, Time,
-    Validator,
+    Ask, Command, EpochMessage, Event, Hello, Job, LoggedVotes, Machine, Message, Reminder, Report,
+    SealedHeader, Time, Validator,
 };
 
 use self::fields::{Dice, Mangle};
@@ -65,6 +65,7 @@ impl Machine for Mangler {
         }
         let mut commands = Vec::new();
         self.validator.handle(now, event, &mut commands);
+        self.plot.follow(&self.validator);
         for command in commands {
             match command {
                 Command::Send { to, messages, .. } => {
@@ -266,7 +267,9 @@ impl Mangler {
             Message::Seal(it) | Message::Witnessed(it, _) if chain.leader(it.header.slot) == self.plot.me => {
                 **it = SealedHeader::new(it.header.id(&chain.id()), it.header, signer)
             }
-            Message::Snapshot(snapshot::Message::Attest(it)) => it.signature = signer.attest(0, &it.digest),
+            Message::Snapshot(snapshot::Message::Attest(it)) => {
+                it.signature = signer.attest(self.validator.first_slot(), &it.digest)
+            }
             _ => {}
         }
         if let Message::Witnessed(seal, _) = message {
@@ -291,7 +294,9 @@ impl Mangler {
             Message::Forward { transfers, .. } => !verifier.check_transfers(transfers).contains(&false),
             Message::Welcome(it) => it.forgotten.is_none() || self.forges_one_in.is_some(),
             Message::Snapshot(snapshot::Message::Certificate(it)) => it.verify(verifier).is_ok(),
+            Message::Epoch(EpochMessage::End(it)) => it.verify(verifier).is_ok(),
             Message::Snapshot(snapshot::Message::Fragment(_))
+            | Message::Epoch(EpochMessage::Part { .. })
             | Message::Block(BlockReply::Path { .. } | BlockReply::Chunk { .. }) => {
                 self.falsifies || message == original
             }

@@ -2,7 +2,9 @@
 
 use std::collections::BTreeMap;
 
-use tidewater_chain::{BlockKind, Payment, Reference, SLOTS_PER_WINDOW, epoch_of};
+use tidewater_chain::{BlockKind, Payment, Reference, SLOTS_PER_EPOCH, SLOTS_PER_WINDOW, epoch_of};
+use tidewater_scenario::lie::Lie;
+use tidewater_validator::{Command, Event, Machine, Message, Time, Validator};
 
 use crate::cluster::Cluster;
 use crate::disk::Mishap;
@@ -174,4 +176,137 @@ fn a_chain_that_waits_at_a_boundary_for_its_newcomers_certifies_that_snapshot_ag
         &Plan { heal_at: 60 * SECOND, ..Plan::changing(0, succession, 4) },
         "snapshot: joined from nothing",
     );
+}
+
+/// Runs until the way to epoch 1 has come to `moment`.
+fn run_to(world: &mut World, moment: Moment) {
+    while !world.operators.passed.contains(&(1, moment)) {
+        assert_eq!(world.run_until(world.now + 1), Ok(()));
+    }
+}
+
+fn first_of_epoch_1(world: &World) -> tidewater_chain::Header {
+    *world.oracle.blocks().iter().find(|it| epoch_of(it.id().slot) == 1).unwrap().header()
+}
+
+#[test]
+fn the_third_committee_rebuilds_the_founders_blocks_after_all_before_it_were_released() {
+    let again = (4..8).flat_map(|id| [SetStake(id, 0), Admit(id.into())]).chain([Admit(2)]).collect();
+    let succession = Succession {
+        released_stop: true,
+        ..Succession::calm(vec![1; 4], [turnover().changes, vec![again]].concat())
+    };
+    let plan = Plan { most_spare_blocks: Some(0), ..Plan::changing(0, succession, 4) };
+    let cluster = Cluster::new(&plan);
+    let mut world = World::new(&plan, &cluster, false);
+    assert_eq!(world.run_until(plan.heal_at), Ok(()));
+    assert!(world.hosts[..8].iter().all(|host| host.process.is_none()));
+    assert_eq!(world.run_until(Micros::MAX), Ok(()));
+    assert!(world.oracle.paths.has("archive: an old transfer found"));
+}
+
+/// The oracle holds every slot to two seconds, on both sides of the boundary.
+#[test]
+fn a_boundary_is_quick_in_each_slot_of_a_window() {
+    let mut places = std::collections::BTreeSet::new();
+    let is_each_seen = (0..40).any(|seed| {
+        let calm = Plan::changing(seed, Succession::calm(vec![1; 6], vec![vec![ReplaceKeys(1)]]), 4);
+        let plan = Plan { byzantine: vec![5], lie: Some(Lie::WithholdBlocks), heal_at: SECOND, ..calm };
+        let cluster = Cluster::new(&plan);
+        let mut world = World::new(&plan, &cluster, false);
+        run_to(&mut world, Moment::Begun);
+        assert_eq!(world.run_until(world.now + SECOND), Ok(()));
+        places.insert(first_of_epoch_1(&world).parent.slot % SLOTS_PER_WINDOW);
+        places.len() == SLOTS_PER_WINDOW as usize
+    });
+    assert!(is_each_seen, "{places:?}");
+}
+
+#[test]
+fn an_epoch_begins_though_its_first_three_leaders_are_dead() {
+    let plan = Plan::changing(0, Succession::calm(vec![1; 9], vec![vec![Admit(1)]]), 4);
+    let cluster = Cluster::new(&plan);
+    let mut world = World::new(&plan, &cluster, false);
+    run_to(&mut world, Moment::Near);
+    for window in 0..3 {
+        world.crash(cluster.chain.leader(SLOTS_PER_EPOCH + 1 + window * SLOTS_PER_WINDOW).into()).unwrap();
+    }
+    assert_eq!(world.run_until(Micros::MAX), Ok(()));
+    assert!(first_of_epoch_1(&world).skipped_slots().count() >= 12);
+}
+
+#[test]
+fn of_two_changes_that_are_announced_on_two_branches_one_takes_effect() {
+    let plan =
+        Plan { heal_at: 30 * SECOND, ..Plan::changing(0, Succession { has_rivals: true, ..usual() }, 4) };
+    let cluster = Cluster::new(&plan);
+    let mut world = World::new(&plan, &cluster, false);
+    run_to(&mut world, Moment::Announced);
+    // Its leader has logged the block, and sends it only when the others have given up on it.
+    let leader = cluster.chain.leader(super::status(&world, 2).window.first());
+    world.pause(leader.into(), world.now + 4 * SECOND);
+    assert_eq!(world.run_until(Micros::MAX), Ok(()));
+    assert!(world.oracle.paths.has("epoch: rival changes are announced"));
+}
+
+#[test]
+fn lies_about_epochs_neither_stop_a_change_nor_get_an_honest_validator_blamed() {
+    for (seed, lie) in (0..).zip([Lie::FalseEpoch, Lie::FalseEpoch, Lie::FalseEpoch, Lie::Mangle]) {
+        let succession = Succession::calm(vec![1; 6], vec![vec![Admit(1)], vec![ReplaceKeys(0)]]);
+        let plan = Plan {
+            byzantine: vec![5],
+            lie: Some(lie),
+            heal_at: SECOND,
+            ..Plan::changing(seed, succession, 4)
+        };
+        passes(&plan, "epoch: ended");
+    }
+}
+
+#[test]
+fn pieces_of_the_boundary_block_that_come_after_its_end_spare_a_fetch() {
+    let plan =
+        Plan { diameter: 20 * MS, ..Plan::changing(0, Succession::calm(vec![1; 7], vec![Vec::new()]), 4) };
+    let cluster = Cluster::new(&plan);
+    let mut world = World::new(&plan, &cluster, false);
+    run_to(&mut world, Moment::Near);
+    let slot = cluster.chain.latest_epoch().first_height - 1;
+    let victim = (0..7).find(|&id| id != cluster.chain.leader(slot)).unwrap();
+    let mut process = world.hosts[usize::from(victim)].process.take().unwrap();
+    process.machine = Box::new(Straggler { inner: process.machine, slot, held: Vec::new() });
+    world.hosts[usize::from(victim)].process = Some(process);
+    assert_eq!(world.run_until(Micros::MAX), Ok(()));
+    assert_eq!(
+        (first_of_epoch_1(&world).parent.slot, world.oracle.paths.has("blocks_fetched")),
+        (slot, false)
+    );
+}
+
+/// A validator that gets the pieces of one slot only just after that slot's epoch has ended.
+struct Straggler {
+    inner: Box<dyn Machine>,
+    slot: u64,
+    held: Vec<Event>,
+}
+
+impl Machine for Straggler {
+    fn handle(&mut self, now: Time, event: Event, out: &mut Vec<Command>) {
+        match &event {
+            Event::Message { message: Message::Piece(it), .. } if it.may_be_of(self.slot) => {
+                self.held.push(event)
+            }
+            _ => self.inner.handle(now, event, out),
+        }
+        if self.validator().first_slot() > self.slot {
+            self.held.drain(..).for_each(|event| self.inner.handle(now, event, out));
+        }
+    }
+
+    fn deadline(&self) -> Time {
+        self.inner.deadline()
+    }
+
+    fn validator(&self) -> &Validator {
+        self.inner.validator()
+    }
 }

@@ -12,6 +12,9 @@ use crate::plan::{MAX_VALIDATORS, Plan};
 use crate::succession::{Moment, Step, Succession};
 use crate::{MS, SECOND, pick};
 
+/// From this seed on, any validator may tell any lie, proposals have rivals, and the healing may come before the changes.
+const FIRST_WIDER_SEED: u64 = 3_001_000;
+
 pub(super) fn draw(seed: u64, rng: &mut impl Rng) -> Plan {
     let most = pick(rng, &[1, 1, 3, 10]);
     let founders = Vec::from_iter((0..pick(rng, &[1, 4, 5, 6, 7, 9])).map(|_| rng.random_range(1..=most)));
@@ -45,6 +48,28 @@ pub(super) fn draw(seed: u64, rng: &mut impl Rng) -> Plan {
     );
     let lies = [Lie::Equivocating, Lie::Withholding, Lie::WithholdVotes, Lie::StaleParent];
     plan.lie = Some(pick(rng, &lies)).filter(|_| !plan.byzantine.is_empty() && rng.random_ratio(2, 3));
+
+    if seed >= FIRST_WIDER_SEED {
+        let rng = &mut seed::rng(seed, "wider", 0);
+        if plan.byzantine.is_empty() {
+            plan.byzantine.extend(small.pop().filter(|_| rng.random()));
+        }
+        let lies = [
+            Lie::FalseEpoch,
+            Lie::FalseEpoch,
+            Lie::Mangle,
+            Lie::Mix,
+            Lie::FalseSnapshot,
+            pick(rng, Lie::drawn()),
+        ];
+        if !plan.byzantine.is_empty() && rng.random_ratio(3, 4) {
+            plan.lie = Some(pick(rng, &lies));
+        }
+        succession.has_rivals = rng.random_ratio(1, 3);
+        if rng.random_ratio(1, 3) {
+            plan.heal_at = rng.random_range(2 * SECOND..plan.heal_at);
+        }
+    }
 
     for epoch in 1..epochs.len() as u32 {
         for moment in [Moment::Announced, Moment::Known, Moment::Near, Moment::Ended, Moment::Begun] {

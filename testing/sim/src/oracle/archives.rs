@@ -82,7 +82,9 @@ impl<'a> Archives<'a> {
     ) -> Verdict {
         let [ever, last] = self.held.entry((volume, id)).or_default();
         ever.extend(&shares);
-        if !std::mem::replace(last, shares.clone()).is_subset(&shares) && !self.plan.forgetful.contains(&id) {
+        if !std::mem::replace(last, shares.clone()).is_subset(&shares)
+            && ![&self.plan.forgetful, &self.plan.byzantine].iter().any(|it| it.contains(&id))
+        {
             paths.reach("archive: a surplus share deleted");
             let is_spare = self.is_kept(volume, |epoch| self.due(volume, epoch, id).is_subset(&shares));
             require!(is_spare, "shares first", "{id} keeps only {shares:?} of volume {volume}, too early");

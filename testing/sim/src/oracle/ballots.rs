@@ -231,6 +231,12 @@ impl<'a> Ballots<'a> {
         Ok(())
     }
 
+    pub(super) fn is_certified(&self, block: BlockId) -> bool {
+        self.slots
+            .get(&block.slot)
+            .is_some_and(|it| it.claims.iter().any(|claim| claim.vote() == Vote::Notar(block)))
+    }
+
     /// Promise 5, for the final blocks that were voted on while all was `steady`.
     pub(super) fn check_one_round(&self, id: ValidatorId, disk: &Disk, steady: Range<Micros>) -> Verdict {
         let time = SECOND + self.plan.longest_vote_wait();

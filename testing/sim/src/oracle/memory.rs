@@ -4,7 +4,9 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
-use tidewater_chain::{Certificate, Chain, Claim, Recovered, Slot, Stake, ValidatorId, Vote, Window};
+use tidewater_chain::{
+    Certificate, Chain, Claim, Committee, Recovered, Slot, Stake, ValidatorId, Vote, Window,
+};
 use tidewater_validator::{Hello, Message, Status, Time, Validator, Welcome};
 
 use super::{Verdict, require};
@@ -68,8 +70,8 @@ impl<'a> Memory<'a> {
     }
 
     /// The stake that counts as Byzantine.
-    pub(super) fn suspect_stake(&self) -> Stake {
-        self.plan.stake_of(self.suspects())
+    pub(super) fn suspect_stake(&self, committee: &Committee) -> Stake {
+        self.suspects().map(|&id| committee.stake(id)).sum()
     }
 
     pub(super) fn suspects(&self) -> impl Iterator<Item = &ValidatorId> {

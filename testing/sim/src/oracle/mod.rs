@@ -21,7 +21,8 @@ use std::sync::Arc;
 
 use tidewater_archive::{Answer, Question};
 use tidewater_chain::{
-    Address, Batch, Block, Claim, FinalityProof, Height, Recovered, Slot, Stake, ValidatorId, Vote,
+    Address, Batch, Block, Claim, Committee, FinalityProof, Height, Recovered, SLOTS_PER_EPOCH, Slot, Stake,
+    ValidatorId, Vote, epoch_of,
 };
 use tidewater_rotor::Contents;
 use tidewater_scenario::lie::Lie;
@@ -72,8 +73,12 @@ pub(super) use require;
 struct Desk {
     /// Of its last final block.
     height: Height,
-    /// How far it must catch up before it answers.
-    floor: Height,
+    /// The durable heights of the reliable others at its start, rising.
+    others: Vec<(Height, ValidatorId)>,
+    /// The epoch in which it catches up, and whether it has.
+    epoch: u64,
+    has_caught_up: bool,
+    executed: BTreeSet<Slot>,
     /// The highest final block that an earlier life announced.
     announced_before: Height,
     serving: bool,
@@ -120,6 +125,15 @@ impl<'a> Oracle<'a> {
             splits: Splits::default(),
             snapshots: Snapshots::default(),
         }
+    }
+
+    /// See [`Progress::committee`].
+    pub(super) fn committee(&self) -> &Committee {
+        self.progress.committee()
+    }
+
+    pub(super) fn is_certified(&self, block: tidewater_chain::BlockId) -> bool {
+        self.ballots.is_certified(block)
     }
 
     pub(super) fn height(&self) -> Height {
@@ -179,20 +193,18 @@ impl<'a> Oracle<'a> {
         others: impl Iterator<Item = (ValidatorId, &'d Disk)>,
     ) {
         let (id, tip) = (validator.id(), validator.ledger().tip());
-        // Any stake over 40% includes one of those whose answers it must wait for.
         let reliable = others.filter(|(other, _)| !self.plan.forgetful.contains(other));
         let mut heights: Vec<_> = reliable.map(|(other, disk)| (disk.durable_height(), other)).collect();
         heights.sort_unstable();
-        let mut stake = 0;
-        let floor = heights.iter().rev().find(|(_, other)| {
-            stake += self.plan.stake_of([other]);
-            self.plan.total() - stake <= self.plan.under(60)
-        });
-        // Whose answers those are depends on the epoch that it finds.
-        let floor = floor.filter(|_| self.plan.succession.is_none()).map_or(0, |(height, _)| *height);
         let desk = &mut self.desks[usize::from(id)];
         let announced_before = desk.announced_before.max(desk.height);
-        *desk = Desk { height: tip.height, floor, announced_before, serving: false };
+        *desk = Desk {
+            height: tip.height,
+            others: heights,
+            epoch: epoch_of(tip.slot),
+            announced_before,
+            ..Desk::default()
+        };
         self.conduct.on_start(id, recovered.led);
         self.memory.on_start(id, mishap, tip.slot, recovered, self.ballots.cast_by(id));
         self.progress.on_start(now, id, tip.slot, recovered);
@@ -326,7 +338,11 @@ impl<'a> Oracle<'a> {
     fn on_note(&mut self, now: Micros, id: ValidatorId, note: &Note, disk: &Disk) -> Verdict {
         match note {
             Note::Phase(phase) => self.progress.on_phase(now, id, *phase),
-            Note::Activated(epoch) => self.progress.on_activated(now, id, *epoch),
+            Note::Activated(epoch) => {
+                let desk = &mut self.desks[usize::from(id)];
+                desk.epoch = if desk.has_caught_up { desk.epoch } else { (*epoch).into() };
+                self.progress.on_activated(now, id, *epoch)?
+            }
             Note::Retired => self.paths.reach("epoch: a leaver retires"),
             Note::Closed(block) => {
                 self.dates.on_closed(now, id, *block);
@@ -350,7 +366,12 @@ impl<'a> Oracle<'a> {
                     self.memory.on_found_old(id, disk)?;
                 }
             }
-            Note::Fenced(_) => self.check_caught_up(id, "votes")?,
+            Note::Fenced(fence) => {
+                // Near a boundary, the log keeps an earlier one.
+                self.progress.on_fence(id, *fence);
+                self.check_caught_up(id, "votes")?
+            }
+            Note::Executed(block) => drop(self.desks[usize::from(id)].executed.insert(block.slot)),
             Note::Resumed(first) => {
                 self.check_caught_up(id, "votes")?;
                 self.memory.on_resumed(id, *first, &mut self.paths)?;
@@ -478,10 +499,25 @@ impl<'a> Oracle<'a> {
         self.archives.on_answer((now, id), (question, answer), self.history.blocks())
     }
 
-    fn check_caught_up(&self, id: ValidatorId, act: &str) -> Verdict {
-        let Desk { height, floor, .. } = self.desks[usize::from(id)];
+    fn check_caught_up(&mut self, id: ValidatorId, act: &str) -> Verdict {
+        let Desk { height, others, epoch, has_caught_up, executed, .. } = &mut self.desks[usize::from(id)];
+        let (committee, mut stake, height) =
+            (self.cluster.chain.committee(*epoch * SLOTS_PER_EPOCH + 1), 0, *height);
+        // Any stake over 40% includes one of those whose answers it must wait for.
+        let floor = others.iter().rev().find(|&&(_, other)| {
+            stake += committee.stake(other);
+            committee.exceeds(stake, 40)
+        });
+        let floor = floor.map_or(0, |&(height, _)| height);
+        *has_caught_up = true;
+        // It may have all the chain up to a boundary block that only its own votes can commit.
+        let boundary = epoch.checked_sub(1).and_then(|before| self.cluster.chain.timeline().end_of(before));
+        let has_all = boundary.is_some_and(|slot| {
+            executed.contains(&slot)
+                && self.cluster.chain.epoch_after(slot).is_some_and(|next| floor < next.first_height)
+        });
         require!(
-            height >= floor,
+            height >= floor || (act == "votes" && has_all),
             "catches up first",
             "{id} {act} at height {height}, but started after {floor}"
         );
@@ -527,9 +563,9 @@ impl<'a> Oracle<'a> {
                 .or_else(|| snapshots::owed(validator, self.cluster.chain.snapshot_blocks()))
                 .or_else(|| disk.rotten.first().map(|block| format!("{id} has not mended {block:?}")))
         };
-        let liars = self.plan.stake_of(&self.plan.byzantine);
+        let liars = self.plan.byzantine.iter().map(|&id| self.committee().stake(id)).sum();
         let abstaining = if self.plan.lie.is_some_and(Lie::always_votes) { idle_liars } else { liars };
-        let unreliable = abstaining + self.memory.suspect_stake() - liars;
+        let unreliable = abstaining + self.memory.suspect_stake(self.committee()) - liars;
         let members = running.iter().filter(|(it, _)| self.plan.stake_of([&it.id()]) > 0);
         let disks: Vec<_> = members.clone().map(|(validator, disk)| (validator.id(), *disk)).collect();
         let leavers = running.iter().map(|(it, _)| it.id()).filter(|id| self.plan.stake_of([id]) == 0);

@@ -4,7 +4,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 use tidewater_chain::{
-    Chain, Claim, Header, Height, Recovered, Slot, Stake, Timeline, ValidatorId, Vote, Window,
+    Chain, Claim, Committee, Header, Height, Recovered, Slot, Stake, Timeline, ValidatorId, Vote, Window,
 };
 use tidewater_validator::{Phase, Validator};
 use tidewater_votor::SKIP_AHEAD_WINDOWS;
@@ -32,7 +32,7 @@ const FOOTPRINT_PER_SLOT: usize = 10;
 
 /// A running honest validator.
 struct Runner {
-    /// In the plan's last epoch. Only there is a time owed.
+    /// As a member. A boundary does not break it.
     voting_since: Option<Micros>,
     epoch: u32,
     phase: Phase,
@@ -67,6 +67,8 @@ impl Runner {
 pub(super) struct Progress<'a> {
     plan: &'a Plan,
     chain: Arc<Chain>,
+    /// The last epoch that has begun anywhere, and when.
+    epoch: (u32, Micros),
     runners: BTreeMap<ValidatorId, Runner>,
     /// Since when the conditions of promise 4 have held. Those that do not vote yet count as crashed.
     steady_since: Option<Micros>,
@@ -91,6 +93,7 @@ impl<'a> Progress<'a> {
         Self {
             plan,
             chain,
+            epoch: (0, 0),
             runners,
             steady_since: None,
             split: BTreeSet::new(),
@@ -128,7 +131,7 @@ impl<'a> Progress<'a> {
     }
 
     pub(super) fn on_fence(&mut self, id: ValidatorId, slot: Slot) {
-        self.runners.entry(id).and_modify(|runner| runner.fence = Some(slot));
+        self.runners.entry(id).and_modify(|runner| runner.fence = runner.fence.max(Some(slot)));
     }
 
     pub(super) fn on_crash(&mut self, id: ValidatorId) {
@@ -136,18 +139,28 @@ impl<'a> Progress<'a> {
     }
 
     pub(super) fn on_phase(&mut self, now: Micros, id: ValidatorId, phase: Phase) {
+        self.enter(now, id, phase, None);
+    }
+
+    /// The committee of the last epoch that has begun anywhere.
+    pub(super) fn committee(&self) -> &Committee {
+        &self.chain.epoch(self.epoch.0.into()).unwrap_or(self.chain.latest_epoch()).committee
+    }
+
+    fn enter(&mut self, now: Micros, id: ValidatorId, phase: Phase, voting_since: Option<Micros>) {
         if let Some(runner) = self.runners.get_mut(&id) {
+            let is_member = self.chain.epoch(runner.epoch.into()).is_some_and(|it| it.committee.contains(id));
             runner.phase = phase;
-            runner.voting_since =
-                (phase == Phase::Voting && runner.epoch == self.plan.last_epoch()).then_some(now);
+            runner.voting_since = (phase == Phase::Voting && is_member).then(|| voting_since.unwrap_or(now));
             runner.caught_up_since =
                 (phase != Phase::CatchingUp).then(|| runner.caught_up_since.unwrap_or(now));
         }
         self.survey(now);
     }
 
-    pub(super) fn on_activated(&mut self, now: Micros, id: ValidatorId, epoch: u32) {
-        let Some(runner) = self.runners.get_mut(&id) else { return };
+    pub(super) fn on_activated(&mut self, now: Micros, id: ValidatorId, epoch: u32) -> Verdict {
+        self.check_slot_time(now, id)?;
+        let Some(runner) = self.runners.get_mut(&id) else { return Ok(()) };
         let (phase, first_slot) = (runner.phase, u64::from(epoch) * tidewater_chain::SLOTS_PER_EPOCH + 1);
         (runner.epoch, runner.frontier, runner.frontier_since) =
             (epoch, runner.frontier.max(first_slot), now);
@@ -155,17 +168,22 @@ impl<'a> Progress<'a> {
         while runner.certified.remove(&runner.frontier) {
             runner.frontier += 1;
         }
-        let is_member = self.plan.stake_of([&id]) > 0;
-        self.on_phase(now, id, if is_member { phase } else { Phase::CatchingUp });
+        let voting_since = runner.voting_since;
+        self.epoch = if epoch > self.epoch.0 { (epoch, now) } else { self.epoch };
+        self.enter(now, id, phase, voting_since);
+        Ok(())
     }
 
     fn survey(&mut self, now: Micros) {
+        // A newcomer that is ready has no excuse for being slow to cross.
         let voting =
-            self.runners.iter().filter(|(_, runner)| runner.voting_since.is_some()).map(|(id, _)| id);
-        let absent = self.plan.total() - self.plan.stake_of(voting.chain(&self.plan.byzantine));
-        let holds = |absent| now >= self.plan.heal_at && absent <= self.plan.most_absent();
+            self.runners.iter().filter(|(_, it)| it.phase == Phase::Voting && it.epoch + 1 >= self.epoch.0);
+        let (committee, present) = (self.committee(), voting.map(|(id, _)| id).chain(&self.plan.byzantine));
+        let total = committee.total();
+        let absent = total - present.map(|&id| committee.stake(id)).sum::<Stake>();
+        let holds = |absent| now >= self.plan.heal_at && absent <= self.plan.most_absent_of(total);
         self.steady_since = holds(absent).then(|| self.steady_since.unwrap_or(now));
-        let is_cornerless = holds(absent) && absent + self.unreliable <= self.plan.total() / 5;
+        let is_cornerless = holds(absent) && absent + self.unreliable <= total / 5;
         self.cornerless_since = is_cornerless.then(|| self.cornerless_since.unwrap_or(now));
     }
 
@@ -312,6 +330,9 @@ impl<'a> Progress<'a> {
         }
         let mut members = self.runners.iter().filter(|(id, _)| self.plan.stake_of([*id]) > 0);
         let lagging = members.find_map(|(id, runner)| match runner.voting_since {
+            _ if runner.epoch < self.plan.last_epoch() => {
+                Some(format!("{id} is still in epoch {}", runner.epoch))
+            }
             None => Some(format!("{id} does not vote")),
             Some(_) if runner.height < self.height_at_healing + 4 => {
                 Some(format!("{id} finalizes nothing new"))
@@ -322,14 +343,15 @@ impl<'a> Progress<'a> {
         let Some(missing) = lagging.or(owed).or(unsteady) else {
             // So that as many blocks are owed a one-round certificate by the end, however long votes may wait.
             let length = STEADY_RUN + self.plan.longest_vote_wait();
-            return Ok(self.steady_since.is_some_and(|since| now >= since + length));
+            return Ok(self.steady_since.is_some_and(|since| now >= since.max(self.epoch.1) + length));
         };
         let is_cornered = self.cornerless_since.is_none()
             && self.runners.values().all(|runner| self.split.contains(&runner.frontier));
-        if is_cornered && now >= self.plan.heal_at + PATIENCE {
+        let deadline = self.plan.heal_at.max(self.epoch.1) + PATIENCE;
+        if is_cornered && now >= deadline {
             return Err(Stop::SplitForGood);
         }
-        require!(now < self.plan.heal_at + PATIENCE, "live once healed", "{missing}");
+        require!(now < deadline, "live once healed", "{missing}");
         Ok(false)
     }
 }

@@ -25,6 +25,17 @@ impl Chain {
         receipt
     }
 
+    /// A block's header and transfers.
+    #[track_caller]
+    fn block(&self, id: u16, height: u64) -> (Value, Value) {
+        let mut block = Value::Null;
+        eventually("the block", || {
+            block = serde_json::from_str(&self.get(id, &format!("/v1/blocks/{height}"))).unwrap_or_default();
+            block["transfers"].is_array()
+        });
+        (block["proof"]["header"].take(), block["transfers"].take())
+    }
+
     #[track_caller]
     fn gives_back(&self, id: u16, receipt: &Value) {
         let path = format!("/v1/blocks/{}", receipt["block"]["header"]["height"]);
@@ -53,4 +64,44 @@ fn founders_are_told_to_stay_until_their_successors_hold_the_old_blocks() {
     (2..4).for_each(|id| chain.gives_back(id, &receipt));
     chain.pay(2, "new.json");
     chain.verifies(&["old.json", "new.json"]);
+}
+
+#[test]
+fn every_old_block_and_receipt_comes_back_after_every_founder_has_gone() {
+    let mut chain = Chain::founded_forgetful(&[2, 1, 1], 5);
+    let receipts = Vec::from_iter((0..3).map(|_| chain.pay_and_forget()));
+    let last = chain.height(0).unwrap();
+    let blocks = Vec::from_iter((1..=last).map(|height| chain.block(0, height)));
+    for id in 3..8 {
+        chain.enroll(id, &format!("v{id}"));
+        chain.keep_few_blocks(id);
+    }
+    chain.propose("--admit 3.json=3 4.json=2 5.json=2 6.json=2 7.json=1 --remove v0 v1 v2", 0..8);
+    chain.enact();
+    chain.init(3..8);
+    chain.start(3..8);
+    (0..3).for_each(|id| chain.switch_off_when_told(id));
+
+    // What is left is on the disks of 70% of the stake.
+    chain.kill(3..8);
+    chain.start(4..8);
+    chain.goes_on();
+    assert!((4..8).all(|id| chain.metric(id, "first_whole_height") > last as f64));
+    assert_eq!(Vec::from_iter((1..=last).map(|height| chain.block(7, height))), blocks);
+    for receipt in receipts {
+        chain.folder.write("old.json", receipt.to_string());
+        let id = chain.folder.json("verify old.json")["id"].as_str().unwrap().to_owned();
+        let path = format!("/v1/transfers/{id}?expires={}", receipt["transfer"]["expires"]);
+        let mut found = Value::Null;
+        eventually("the old receipt", || {
+            found = serde_json::from_str::<Value>(&chain.get(7, &path)).unwrap_or_default()["receipt"].take();
+            !found.is_null()
+        });
+        assert_eq!(
+            (&found["transfer"], &found["block"]["header"]),
+            (&receipt["transfer"], &receipt["block"]["header"])
+        );
+        chain.folder.write("found.json", found.to_string());
+        chain.verifies(&["found.json"]);
+    }
 }
