@@ -54,7 +54,8 @@ A page called *attacked* tells of an attempt to break a design, and is listed af
 - [A time in the header](block-time.md): steps and leaps, so that no vote hangs on a clock
 - [A time that can leap back](leap-back.md): protocol 2, a launch with no start, and both ends of a date
 - [Preparing for epochs](preparing-for-epochs.md): whose stake is counted, slots that jump, and what a change of committee still needs
-- [The boundary](the-boundary.md): epochs as built, what failed, and what is still needed before anyone may change a committee
+- [The boundary](the-boundary.md): epochs as built, what failed, and what was left for later
+- [Handing the archive over](handing-over.md): who keeps old shares, what lies about epochs found, and where each schedule is tested
 
 ### Leaders that fail or lie
 

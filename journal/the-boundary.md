@@ -50,7 +50,7 @@ The older model in `fence.rs` never let a validator pass its fence, for it worke
 
 ## What is still needed
 
-Before anyone may start a change:
+This was the list when the boundary landed. The archive, the validator's rest and the checks [have since been done](handing-over.md), and seed 3,000,254 passes.
 
 | where | what |
 |---|---|
@@ -58,7 +58,4 @@ Before anyone may start a change:
 | node | Links, names, the pace, the second-copy check and the `total_stake` gauge go by the genesis. They must follow `Chain::latest_epoch`. A newcomer's `identity` must read the folder's epochs, or wait for its sources, before it looks for its key. `load_keys` for a coming committee. `Note::Activated` and `Note::Retired` are not logged. `Held::voted_in` and the trace are unchecked across a jump |
 | store | No test takes the real store across a boundary, or shows 0.1.0 refusing a folder of format 7. Evidence is kept by index, and not by member. `Error::OtherVersion` names only format 6 |
 | follower | It must call `Image::on` and `Chain::on_final`, keep the epochs, and fetch them on `UnknownEpoch`. Today it takes a reconfiguration block for an empty one. That 0.1.0's follower stops there, and at a later snapshot, is untested |
-| archive | It knows only the genesis committee, and does not run in the simulator's epoch seeds. A leaver is retired after one activation delay, whether or not its shares are handed on |
 | clients, checker | All of [the format](../docs/reference/formats.md#epochs), from the vectors. The TypeScript client has it, but does not fetch epochs. The check of a receipt's `expires` against its epoch has no vector yet, and a payee has no option for the lowest height that it accepts |
-| validator | A final change to a protocol that this build lacks, and a rival change, should halt it with a message; now it waits, or ignores the rival. One that is no member answers clients "catching up". Pieces of the boundary block that come after the activation are dropped, so that block is fetched. The first leader checks forwarded signatures only after the activation. Bans and distances are not forgotten when an index is reused |
-| checks | The liars know only the genesis committee, and tell no lie about epochs: no rival or junk announcement, and no mangled `Message::Epoch`. The two seconds are checked only in a seed's last epoch. No forecast has a change, so nothing is known of a boundary among 1,200 |

@@ -1,7 +1,7 @@
 //! Copies the shares that a change of committee has made ours from those who hold them, and deletes those that are ours no more.
 //!
-//! A copy costs the share's size, where remaking it costs the whole volume. Each cell is checked against the volume's root. If none
-//! comes, the epoch's shares are remade as after a lost disk, while copying is still tried.
+//! A copy costs the share's size, where remaking it costs the whole volume. Each cell is checked against the volume's root. If too few
+//! come, the epoch's shares are remade as after a lost disk, while copying is still tried.
 
 use std::collections::{BTreeMap, VecDeque};
 use std::io;
@@ -49,8 +49,19 @@ struct Draft {
 struct Copy {
     /// `None` until the catalogue is here.
     draft: Option<Draft>,
-    /// When it first failed, since the last cell came.
-    failing_since: Option<Time>,
+    /// When a request failed, and how many cells were yet to be sent for. All that were on their way must come within
+    /// [`PATIENCE`], or a holder could keep us for ever with one cell now and then.
+    failure: Option<(Time, usize)>,
+}
+
+impl Copy {
+    /// Says whether to give up.
+    fn judge(&mut self, now: Time, has_failed: bool) -> bool {
+        let (coming, awaited) =
+            self.draft.as_ref().map_or((usize::MAX - 1, 1), |it| (it.coming.len(), it.cells.len()));
+        self.failure.take_if(|(_, left)| coming + awaited <= *left);
+        has_failed && now >= self.failure.get_or_insert((now, coming)).0 + PATIENCE
+    }
 }
 
 impl Draft {
@@ -124,7 +135,7 @@ impl Heir {
     }
 
     pub(crate) fn on_refused(&mut self, from: ValidatorId, parcel: Parcel) {
-        if let Some((cell, _)) = cell_of(&mut self.copies, from, parcel) {
+        if let Some(cell) = cell_of(&mut self.copies, from, parcel) {
             cell.sources.on_refused((from, cell.share));
         }
     }
@@ -136,13 +147,13 @@ impl Heir {
         parcel: Parcel,
         chunk: (u32, u16, &[u8]),
     ) {
-        let Some((cell, failing_since)) = cell_of(&mut self.copies, from, parcel) else { return };
+        let Some(cell) = cell_of(&mut self.copies, from, parcel) else { return };
         let Some(bytes) = cell.sources.on_chunk(cx.now, &mut self.line, (from, cell.share), chunk) else {
             return;
         };
         if cell.pattern.fits(cell.share, &bytes) {
             cx.count(Counter::BytesInherited, bytes.len());
-            (cell.parcel, *failing_since) = (Some(bytes), None);
+            cell.parcel = Some(bytes);
             cell.sources.forget(cell.share);
         } else {
             self.line.on_forgery(cx, from);
@@ -194,17 +205,14 @@ impl Heir {
         let cells = self.copies.values().flat_map(|it| &it.draft).flat_map(|it| &it.cells);
         self.line.begin_turn(cx.now, cells.map(|it| it.sources.awaited()).sum());
         for (volume, mut copy) in std::mem::take(&mut self.copies).into_iter().rev() {
-            if copy.draft.is_none() {
-                copy.draft = Draft::new(cx, library, volume);
-                copy.failing_since.take_if(|_| copy.draft.is_some());
-            }
+            copy.draft = copy.draft.or_else(|| Draft::new(cx, library, volume));
             let fetch = |draft: &mut Draft| draft.fetch(cx, &mut library.shelf, &mut self.line, volume);
             let has_failed = copy.draft.as_mut().is_none_or(fetch);
             let is_done = copy.draft.as_mut().map_or(Ok(false), |draft| draft.write(cx, volume))?;
             if let Some(Draft { catalogue, parts, .. }) = copy.draft.take_if(|_| is_done) {
                 library.shelf.put(cx, volume, catalogue.updated(cx).0, parts)?;
                 cx.count(Counter::SharesInherited, 1);
-            } else if has_failed && cx.now >= *copy.failing_since.get_or_insert(cx.now) + PATIENCE {
+            } else if copy.judge(cx.now, has_failed) {
                 cx.disk.discard(volume)?;
                 // The same peers hold all the volumes of an epoch, so the other epochs go first now.
                 let first = cx.terms.volume_of(cx.terms.layout(volume).first_height);
@@ -218,14 +226,14 @@ impl Heir {
     }
 }
 
-/// The cell that `parcel` is of, if it is awaited, and since when its copy has been failing.
-fn cell_of(
-    copies: &mut BTreeMap<Volume, Copy>,
-    from: ValidatorId,
-    parcel: Parcel,
-) -> Option<(&mut Cell, &mut Option<Time>)> {
+/// The cell that `parcel` is of, if it is awaited.
+fn cell_of(copies: &mut BTreeMap<Volume, Copy>, from: ValidatorId, parcel: Parcel) -> Option<&mut Cell> {
     let (Parcel::Cell(volume, stripe), share) = parcel.split(from) else { return None };
-    let Copy { draft, failing_since } = copies.get_mut(&volume)?;
-    let cell = draft.as_mut()?.cells.iter_mut().find(|it| (it.stripe, it.share) == (stripe, share))?;
-    Some((cell, failing_since))
+    copies
+        .get_mut(&volume)?
+        .draft
+        .as_mut()?
+        .cells
+        .iter_mut()
+        .find(|it| (it.stripe, it.share) == (stripe, share))
 }

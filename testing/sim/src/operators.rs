@@ -11,7 +11,7 @@ use tidewater_validator::{Event, Message};
 
 use super::HostId;
 use super::faults::Fault;
-use super::host::Input;
+use super::host::{Host, Input};
 use super::oracle::{Verdict, require};
 use super::succession::{Moment, Step};
 use super::world::{Happening, World};
@@ -34,11 +34,18 @@ impl World<'_> {
     pub(super) fn operate(&mut self) -> Verdict {
         let (Some(succession), chain) = (&self.plan.succession, &self.cluster.chain) else { return Ok(()) };
         let latest = chain.latest_epoch();
-        if succession.leavers_stop && self.now >= self.plan.heal_at {
-            self.hosts
-                .iter()
-                .filter_map(|host| host.process.as_ref())
-                .for_each(|it| self.cluster.tell(it.verifier.chain()));
+        for host in self.hosts.iter().filter(|_| self.now >= self.plan.heal_at) {
+            let Some(known) = host.process.as_ref().map(|it| it.verifier.chain()) else { continue };
+            let can_tell = |other: &Host| {
+                other.id != host.id
+                    && other.honest
+                    && other.process.is_some()
+                    && known.latest_epoch().committee.contains(other.id)
+            };
+            // One whose peers have all gone needs its sources.
+            if succession.leavers_stop || !self.hosts.iter().any(can_tell) {
+                self.cluster.tell(known);
+            }
         }
         let Some(steps) = succession.changes.get(latest.number as usize) else { return Ok(()) };
         let is_rival = succession.has_rivals && self.rng.random();

@@ -2,7 +2,7 @@
 
 use std::ops::Range;
 
-use tidewater_archive::{Answer, Custody, Grade, Message, Question, Standing, Word};
+use tidewater_archive::{Answer, Custody, Grade, Message, Parcel, Question, Standing, Word};
 use tidewater_chain::testing::entry;
 use tidewater_chain::{Change, Hash, Member};
 
@@ -86,6 +86,21 @@ fn a_leaver_that_slept_through_its_release_learns_of_it_though_fewer_are_whole_b
     (4..6).for_each(|id| world.stop(id));
     world.start(1);
     run_until_released(&mut world, 1..2);
+}
+
+#[test]
+fn a_leaver_that_is_released_while_it_remakes_a_lost_disk_gives_that_up() {
+    let mut world = turnover();
+    (4..9).for_each(|id| world.start(id));
+    run_until_released(&mut world, 0..4);
+    for wait in 0..10 {
+        world.replace_disk(1);
+        world.members[1].lie = |all| all.retain(|it| *it != Message::HowFar);
+        world.run_for(f64::from(wait) * 0.1);
+        world.members[1].lie = |_| {};
+        world.run_until(|world| world.stock(1).is_released() && world.shortfall(1).is_none());
+        world.run_for(1.0);
+    }
 }
 
 #[test]
@@ -177,8 +192,7 @@ fn a_lost_disk_of_inherited_shares_is_remade_with_gifts() {
     [8, 10].into_iter().for_each(|id| world.stop(id));
     world.replace_disk(9);
     world.members[9].lie = |all| {
-        use tidewater_archive::Parcel::{Cell, CellOf};
-        all.retain(|it| !matches!(it, Message::Want { parcel: Cell(..) | CellOf(..), .. }))
+        all.retain(|it| !matches!(it, Message::Want { parcel: Parcel::Cell(..) | Parcel::CellOf(..), .. }))
     };
     world.run_until(|world| world.members[9].disk.files.range(..16).count() >= 4);
     let member = &world.members[9];
@@ -214,4 +228,50 @@ fn a_file_from_before_any_change_has_the_bytes_of_the_first_release() {
         Hash::of(&[&world.members[1].disk.files[&0]]).to_string(),
         "446b8b78c955955001156abcb4811e13e85c20acf85123bf1a7e1805954b0de2"
     );
+}
+
+/// The holder has the only copy of the newcomer's share, and lets one cell through every seven seconds.
+#[test]
+fn a_holder_that_drips_its_cells_is_given_up() {
+    let mut world = World::archived(&[1; 6], &[7_000; 4]);
+    world.change(vec![Change::ReplaceKeys { member: 0, entry: entry(6) }]);
+    world.run_for(3.0);
+    fn up_to<const LAST: u8>(all: &mut Vec<Message>) {
+        all.retain(
+            |it| !matches!(it, Message::Chunk { parcel: Parcel::Cell(_, stripe), .. } if *stripe > LAST),
+        );
+    }
+    world.start(6);
+    for lie in [up_to::<0>, up_to::<1>, up_to::<2>] {
+        world.members[0].lie = lie;
+        world.run_for(7.0);
+    }
+    assert_eq!(world.shortfall(6), None);
+}
+
+/// It checks the sums of `examples/handover.rs` against what is sent.
+#[test]
+#[ignore = "it takes minutes"]
+fn among_1200_an_admission_moves_little_more_than_the_shares() {
+    let mut world = World::new(&[1; 1_200], &[24_000; 4]);
+    world.members.iter_mut().for_each(|it| it.disk.room = 1_000);
+    world.run_until(|world| world.members.iter().all(|it| it.disk.files.len() == 5));
+    let held = |world: &World| {
+        world.members.iter().filter_map(|it| it.disk.files.get(&0)).map(Vec::len).sum::<usize>()
+    };
+    let before = held(&world);
+    world.change(admit(1_200..1_201));
+    world.start(1_200);
+    let started = world.now;
+    world.run_until(|world| {
+        (0..=1_200).all(|id| world.shortfall(id).is_none() && world.stock(id).handed_on().is_none())
+    });
+    let (sent, grown) = (world.members.iter().map(|it| it.sent_bytes).sum::<usize>(), held(&world) - before);
+    println!(
+        "{sent} bytes sent in {:?}; the shares grew from {before} bytes by {grown}",
+        world.now - started
+    );
+    let fetched: usize = world.members.iter().map(|it| it.fetched_bytes).sum();
+    println!("{fetched} of those sent were cells and catalogues");
+    assert!(fetched < grown * 3 / 2);
 }

@@ -486,3 +486,13 @@ fn threads_that_extend_one_chain_add_each_epoch_once() {
     });
     assert_eq!((added, chain.epochs_file()), (2, THREE.chain.epochs_file()));
 }
+
+#[test]
+fn evidence_convicts_only_keys_that_were_in_the_committee_of_its_slot() {
+    let verdict = |keys, voter, slot| {
+        let votes = [Vote::Skip(slot), Vote::Final(slot)].map(|vote| THREE.signer(keys).sign_vote(vote));
+        Evidence::Votes { voter, votes }.verify(&*THREE.chain).ok()
+    };
+    assert_eq!([verdict(1, 1, 5), verdict(11, 11, EPOCH + 5)], [Some(1), Some(11)]);
+    assert_eq!([verdict(1, 1, EPOCH + 5), verdict(1, 11, EPOCH + 5), verdict(1, 11, 5)], [None; 3]);
+}

@@ -9,6 +9,7 @@ use tidewater_validator::{Command, Event, Machine, Message, Time, Validator};
 use crate::cluster::Cluster;
 use crate::disk::Mishap;
 use crate::faults::Fault;
+use crate::network::Weather;
 use crate::plan::Plan;
 use crate::succession::Step::{Admit, ReplaceKeys, SetStake};
 use crate::succession::{Moment, Succession};
@@ -247,6 +248,33 @@ fn of_two_changes_that_are_announced_on_two_branches_one_takes_effect() {
     world.pause(leader.into(), world.now + 4 * SECOND);
     assert_eq!(world.run_until(Micros::MAX), Ok(()));
     assert!(world.oracle.paths.has("epoch: rival changes are announced"));
+}
+
+/// Needed newcomers lack blocks that only retired founders hold, and a restart of all has lost every snapshot.
+#[test]
+fn newcomers_are_fed_by_the_archives_of_founders_who_have_retired() {
+    passes(&Plan::draw(3_000_254), "epoch: a leaver retires");
+}
+
+/// Messages are lost and late from just before the boundary. That seldom leaves a certified block behind, so it takes some tries.
+#[test]
+fn a_certified_boundary_block_that_loses_to_another_begins_no_epoch() {
+    let has_lost = (0..60).any(|seed| {
+        let storm = Weather {
+            loss_percent: 30,
+            slow_links_percent: 50,
+            longest_delay: 1_500 * MS,
+            ..Weather::default()
+        };
+        let ambushes = [(0, storm), (8 * SECOND, Weather::default())];
+        let ambushes = ambushes.map(|(after, it)| (1, Moment::Near, after, Fault::Weather(it))).into();
+        let (verdict, summary) =
+            play(&Plan::changing(seed, Succession { ambushes, stifled: 1, ..usual() }, 4), false);
+        assert_eq!(verdict, Ok(()), "seed {seed}");
+        println!("{seed}");
+        summary.paths.has("epoch: a certified boundary block loses to another")
+    });
+    assert!(has_lost);
 }
 
 #[test]

@@ -5,6 +5,7 @@ use std::sync::Arc;
 
 use tidewater_chain::{
     Chain, Claim, Committee, Header, Height, Recovered, Slot, Stake, Timeline, ValidatorId, Vote, Window,
+    epoch_of,
 };
 use tidewater_validator::{Phase, Validator};
 use tidewater_votor::SKIP_AHEAD_WINDOWS;
@@ -111,7 +112,7 @@ impl<'a> Progress<'a> {
         let certified = BTreeSet::new();
         let mut runner = Runner {
             voting_since: None,
-            epoch: tidewater_chain::epoch_of(tip) as u32,
+            epoch: epoch_of(tip) as u32,
             phase: Phase::CatchingUp,
             caught_up_since: None,
             fence: None,
@@ -196,7 +197,9 @@ impl<'a> Progress<'a> {
     /// Since when `id` has been owed its turn in `slot`. One that waits for its fence has had time to say that it will
     /// be back, and to claim its window.
     fn owed_since(&self, id: ValidatorId, slot: Slot) -> Micros {
-        let fenced = self.runners.get(&id).filter(|runner| runner.fence.is_some_and(|fence| slot >= fence));
+        let fenced = self.runners.get(&id).filter(|runner| {
+            runner.fence.is_some_and(|fence| slot >= fence && epoch_of(slot) == epoch_of(fence))
+        });
         match self.steady_since.zip(fenced.and_then(|runner| runner.caught_up_since)) {
             Some((steady, caught_up)) => steady.max(caught_up),
             None => self.steady_for(id),

@@ -17,9 +17,9 @@ impl Chain {
     }
 
     /// Pays, and waits until all have dropped that block. Gives the receipt.
-    fn pay_and_forget(&self) -> Value {
-        self.pay(0, "old.json");
-        let receipt: Value = serde_json::from_str(&self.folder.read("old.json")).unwrap();
+    fn pay_and_forget(&self, file: &str) -> Value {
+        self.pay(0, file);
+        let receipt: Value = serde_json::from_str(&self.folder.read(file)).unwrap();
         let height = receipt["block"]["header"]["height"].as_f64().unwrap();
         eventually("all drop it", || self.all().all(|id| self.metric(id, "first_whole_height") > height));
         receipt
@@ -47,7 +47,7 @@ impl Chain {
 #[test]
 fn founders_are_told_to_stay_until_their_successors_hold_the_old_blocks() {
     let mut chain = Chain::founded_forgetful(&[1, 1], 2);
-    let receipt = chain.pay_and_forget();
+    let receipt = chain.pay_and_forget("old.json");
     (2..4).for_each(|id| chain.enroll(id, &format!("v{id}")));
     chain.propose("--admit 2.json=1 3.json=2 --remove v0 v1", 0..4);
     chain.enact();
@@ -69,7 +69,7 @@ fn founders_are_told_to_stay_until_their_successors_hold_the_old_blocks() {
 #[test]
 fn every_old_block_and_receipt_comes_back_after_every_founder_has_gone() {
     let mut chain = Chain::founded_forgetful(&[2, 1, 1], 5);
-    let receipts = Vec::from_iter((0..3).map(|_| chain.pay_and_forget()));
+    let receipts = ["a.json", "b.json", "c.json"].map(|file| (file, chain.pay_and_forget(file)));
     let last = chain.height(0).unwrap();
     let blocks = Vec::from_iter((1..=last).map(|height| chain.block(0, height)));
     for id in 3..8 {
@@ -88,9 +88,8 @@ fn every_old_block_and_receipt_comes_back_after_every_founder_has_gone() {
     chain.goes_on();
     assert!((4..8).all(|id| chain.metric(id, "first_whole_height") > last as f64));
     assert_eq!(Vec::from_iter((1..=last).map(|height| chain.block(7, height))), blocks);
-    for receipt in receipts {
-        chain.folder.write("old.json", receipt.to_string());
-        let id = chain.folder.json("verify old.json")["id"].as_str().unwrap().to_owned();
+    for (file, receipt) in receipts {
+        let id = chain.folder.json(&format!("verify {file}"))["id"].as_str().unwrap().to_owned();
         let path = format!("/v1/transfers/{id}?expires={}", receipt["transfer"]["expires"]);
         let mut found = Value::Null;
         eventually("the old receipt", || {
