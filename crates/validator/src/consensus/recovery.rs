@@ -21,8 +21,7 @@ use crate::context::Context;
 use crate::message::CLAIMS_PER_MESSAGE;
 use crate::peers::Peers;
 use crate::policy::consensus::{
-    ASK_SLOTS, GAPS_ASKED, MISSING_VOTERS_ASKED, OTHERS_ASKED, STRETCHES_SEARCHED, TRAILING_SLOTS,
-    VOTES_RESENT,
+    ASK_SLOTS, GAPS_ASKED, MISSING_VOTERS_ASKED, OTHERS_ASKED, STRETCHES_SEARCHED, VOTES_RESENT,
 };
 use crate::{Ask, Counter, Message, Recipients, Time};
 
@@ -140,7 +139,7 @@ fn lack_of_skip(Outlook { votor, progress }: Outlook) -> Option<Lack> {
 
 /// Whether the chain has gone far past a slot that we have no certificate for, with nothing final to jump to.
 fn is_trailing(outlook: Outlook) -> bool {
-    outlook.votor.highest_certified() >= outlook.progress.awaited() + TRAILING_SLOTS
+    outlook.votor.highest_certified() >= outlook.progress.awaited() + ASK_SLOTS
 }
 
 /// The current leader, who may be us, has built on `parent`. If that is not ready here, this is the first certificate

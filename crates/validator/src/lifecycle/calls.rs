@@ -5,7 +5,7 @@ use std::time::Duration;
 use tidewater_chain::ValidatorId;
 
 use crate::Time;
-use crate::policy::lifecycle::HELLOS_PER_TICK;
+use crate::policy::peers::PROBES_PER_TICK;
 
 #[derive(Debug)]
 pub(crate) struct Calls {
@@ -33,7 +33,7 @@ impl Calls {
                 && self.asked_at[usize::from(id)].is_none_or(|at| now >= at + interval)
                 && wanted(id)
         };
-        let called = Vec::from_iter((first..size).chain(0..first).filter(is_due).take(HELLOS_PER_TICK));
+        let called = Vec::from_iter((first..size).chain(0..first).filter(is_due).take(PROBES_PER_TICK));
         for &id in &called {
             self.on_asked(now, id);
             self.last_asked = id;
