@@ -18,15 +18,20 @@ We traced one run of each. Runs on one machine had three cores, beside other wor
 | `kill-all` | 0.9 s of replay, by eleven processes on three cores, at 1.8 µs a transfer. Links and hellos took 0.4 s, and the next block 0.5 s | None. Hashing is under a third of the replay, and the ids are needed anyway |
 | `cut-off` | 0.2 s to hear of finality, 0.6 s for proofs and headers, 1.6 s for 16 MB in slow start, and 0.8 s for one block that came late | None. At 300 ms a round trip, seven round trips already exceed 2 s |
 
+The slowest slot of `split` fell from 2.19 to 1.28 s, and in ten forecasts from at most 2.48 to 1.26 s. That of `pauses` fell from 3.31 to 2.14 and 2.23 s, which still breaks B5. `kill-all` took 1.98 s before and after, and `cut-off` 3.31 s before.
+The changes for 1,200 have not run among so many.
+
 Skipping a convicted leader for good was not built. An honest validator that was once rolled back would never lead again, and the liars of our tests would lead only once.
 
 ## `relapse`
 
 Only a final block lifted the brake of a stall, and since the new congestion control that brake begins at the usual block, not at the limit. Two wasted windows put it on.
-So the 64 slots of the next stretch that may hold transfers held 272 each, while a backlog waited. A window that ends notarized and unopposed now lifts it too.
+So the 64 slots of the next stretch that may hold transfers held 272 each, while a backlog waited. A window that ends promptly, notarized and unopposed now lifts it too.
+At first the window that was open across a partition did so as well, which let the whole backlog go at the heal. `the_backlog_of_a_partition_costs_no_leader_its_window` then failed.
 
 The count depends mostly on how long the liar's stretches happen to be. The build that lost about 5,000 in the audit lost 928 in our run.
 In forecasts of seeds 1 to 16, 0.1.0 left transfers unanswered in 13, and the build before this change in one. So we could not show a regression, only this cause.
+After the change, two real runs lost 6 and 26,051. In the second the backlog was paid at once, and then one stretch lasted 158 blocks, which is longer than a transfer lives.
 
 ## Committing a long stretch
 
