@@ -276,3 +276,13 @@ Not yet reviewed.
 | **Less strict:** `loading_takes_exactly_the_low_255_bits` proves the value modulo p | Signed limbs may hold it less p |
 | The two tests that a proof fails for wide factors or a wide subtrahend run on IFMA alone. AVX2 has one of its own | They are about integer limbs |
 | The planted bug `low-half-changes-exponent` became `high-halves-change-exponent` | A low half no longer has a fixed exponent |
+
+## The archive's hand-over, not yet reviewed
+
+| change | why |
+|---|---|
+| The seeds from 3,000,000 on run the archive, drop blocks, and switch most leavers off when they are released. A validator whose peers have all gone is told the epochs, as its sources would | [The archive did not run there.](handing-over.md) Their committees and faults are drawn as before up to 3,001,000 |
+| The oracle owes the two seconds in every epoch, and checks a returner's height there. One that has executed the boundary block may vote below that height, but not answer | Both were left out. Only its own votes may be able to commit that block |
+| Its 90 s of patience run from the last activation, if that is after the healing | Some seeds now heal before their changes |
+| It takes the fence that a leader waits for from the validator's note, and not from its log | Near a boundary the log holds an earlier one. Elsewhere they are the same slot |
+| A lying leader's other version of a reconfiguration block is an ordinary block | It was the same block |

@@ -250,10 +250,10 @@ fn of_two_changes_that_are_announced_on_two_branches_one_takes_effect() {
     assert!(world.oracle.paths.has("epoch: rival changes are announced"));
 }
 
-/// Needed newcomers lack blocks that only retired founders hold, and a restart of all has lost every snapshot.
+/// Needed newcomers lack blocks that only the founders of two epochs ago hold, and a restart of all has lost every snapshot.
 #[test]
-fn newcomers_are_fed_by_the_archives_of_founders_who_have_retired() {
-    passes(&Plan::draw(3_000_254), "epoch: a leaver retires");
+fn newcomers_are_fed_by_the_archives_of_founders_who_have_left() {
+    passes(&Plan::draw(3_000_254), "archive: a block for the validator");
 }
 
 /// Messages are lost and late from just before the boundary. That seldom leaves a certified block behind, so it takes some tries.
@@ -271,7 +271,6 @@ fn a_certified_boundary_block_that_loses_to_another_begins_no_epoch() {
         let (verdict, summary) =
             play(&Plan::changing(seed, Succession { ambushes, stifled: 1, ..usual() }, 4), false);
         assert_eq!(verdict, Ok(()), "seed {seed}");
-        println!("{seed}");
         summary.paths.has("epoch: a certified boundary block loses to another")
     });
     assert!(has_lost);

@@ -246,10 +246,7 @@ impl<'a> Oracle<'a> {
                 self.memory.on_leading(id, *slot);
                 self.progress.on_leading(id, *slot);
             }
-            Entry::Fence(slot) => {
-                self.progress.on_fence(id, *slot);
-                self.memory.on_fence(id);
-            }
+            Entry::Fence(_) => self.memory.on_fence(id),
             _ => {}
         }
         Ok(())
@@ -367,7 +364,7 @@ impl<'a> Oracle<'a> {
                 }
             }
             Note::Fenced(fence) => {
-                // Near a boundary, the log keeps an earlier one.
+                // Not the log's: near a boundary, that is an earlier one.
                 self.progress.on_fence(id, *fence);
                 self.check_caught_up(id, "votes")?
             }

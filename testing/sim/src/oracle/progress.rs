@@ -132,7 +132,7 @@ impl<'a> Progress<'a> {
     }
 
     pub(super) fn on_fence(&mut self, id: ValidatorId, slot: Slot) {
-        self.runners.entry(id).and_modify(|runner| runner.fence = runner.fence.max(Some(slot)));
+        self.runners.entry(id).and_modify(|runner| runner.fence = Some(slot));
     }
 
     pub(super) fn on_crash(&mut self, id: ValidatorId) {
