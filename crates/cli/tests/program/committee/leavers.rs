@@ -90,7 +90,7 @@ fn every_old_block_and_receipt_comes_back_after_every_founder_has_gone() {
     assert_eq!(Vec::from_iter((1..=last).map(|height| chain.block(7, height))), blocks);
     for (file, receipt) in receipts {
         let id = chain.folder.json(&format!("verify {file}"))["id"].as_str().unwrap().to_owned();
-        let path = format!("/v1/transfers/{id}?expires={}", receipt["transfer"]["expires"]);
+        let path = format!("/v1/transfers/{id}?expires={}", receipt["transfer"]["payment"]["expires"]);
         let mut found = Value::Null;
         eventually("the old receipt", || {
             found = serde_json::from_str::<Value>(&chain.get(7, &path)).unwrap_or_default()["receipt"].take();
