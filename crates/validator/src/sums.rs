@@ -135,8 +135,9 @@ impl Sums {
     fn check_words(&mut self, cx: &mut Context, block: BlockId) {
         let decides = |stake| self.committee.reaches(stake, quorum::CERTIFICATE);
         // Words are tried as they come, so that a search need not wait for the farthest witnesses, nor go through the nearest.
-        let is_due =
-            self.unchecked.words.len() >= WORDS_SEARCHED || decides(self.good.stake + self.unchecked.stake);
+        // Each try costs a pairing, so it takes as many as have passed so far.
+        let is_due = self.unchecked.words.len() >= WORDS_SEARCHED.max(self.good.words.len())
+            || decides(self.good.stake + self.unchecked.stake);
         let is_enough = decides(self.good.stake);
         if !self.is_summing && (is_enough || (is_due && !self.is_wary)) {
             self.is_summing = true;
