@@ -7,7 +7,7 @@ use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use anyhow::Result;
 use rayon::prelude::*;
 
-use crate::format::{Address, Committee, Hash, Header, Transfer, first_forgery, merkle_root, register_root};
+use crate::format::{Address, Epochs, Hash, Header, Transfer, first_forgery, merkle_root, register_root};
 use crate::ledger::Ledger;
 use crate::record::{Answer, BlockEntry, Entries, Position, Record};
 use crate::report::{Findings, Rule};
@@ -46,6 +46,9 @@ pub(crate) struct Chain {
     pub headers: Vec<Header>,
     /// Whether it reaches the height at which the audit says that it ended.
     pub complete: bool,
+    /// The sum of all balances, by height.
+    pub supplies: Vec<u64>,
+    pub fees_paid: u64,
     /// The true balances for the heights and accounts that the log asks about.
     balances: BTreeMap<(u64, Address), u64>,
     /// Where the transfers are of each account whose statement the log asks for.
@@ -56,7 +59,7 @@ pub(crate) struct Chain {
 
 impl Chain {
     pub(crate) fn replay(record: &Record, witness: &Witness, findings: &Findings) -> Result<Chain> {
-        let mut ledger = Ledger::open(&record.dir.join("accounts.bin"), &record.committee)?;
+        let mut ledger = Ledger::open(&record.dir.join("accounts.bin"), &record.epochs)?;
         let asked = record.log.requests().flat_map(|request| match &request.answer {
             Answer::Balance(answer) => vec![((answer.height, answer.address.0), 0)],
             Answer::BalanceProof(asked, proof) => {
@@ -71,6 +74,8 @@ impl Chain {
         let mut chain = Chain {
             headers: vec![Header::GENESIS],
             complete: false,
+            supplies: Vec::new(),
+            fees_paid: 0,
             balances: asked.collect(),
             statements: listed.collect(),
             transfers: Vec::new(),
@@ -82,7 +87,7 @@ impl Chain {
                 anyhow::ensure!(block.height == chain.tip() + 1, "height {} comes next", block.height);
                 let header = check_block(&block, record, witness, findings);
                 let header = header.ok_or_else(|| anyhow::anyhow!("the next block is not proven"))?;
-                chain.extend(header, &block.transfers, &mut ledger, &record.committee, findings);
+                chain.extend(header, &block.transfers, &mut ledger, &record.epochs, findings);
             }
             Ok(())
         };
@@ -109,16 +114,17 @@ impl Chain {
         header: Header,
         transfers: &[Transfer],
         ledger: &mut Ledger,
-        committee: &Committee,
+        epochs: &Epochs,
         findings: &Findings,
     ) {
-        let (id, height) = (&committee.chain, self.tip() + 1);
+        let (id, height) = (&epochs.chain, self.tip() + 1);
+        let parameters = &epochs.at(header.slot).parameters;
         let parent = self.headers[self.headers.len() - 1].id(id);
         if header.parent != parent || header.slot <= parent.slot {
             findings
                 .violate(Rule::OneChain, format!("the block at height {height} does not follow {parent}"));
         }
-        if transfers.len() > committee.block_transfers {
+        if transfers.len() > parameters.block_transfers as usize {
             findings
                 .violate(Rule::MoneyAddsUp, format!("height {height} holds {} transfers", transfers.len()));
         }
@@ -128,8 +134,9 @@ impl Chain {
         };
         let pay = || {
             for (index, transfer) in transfers.iter().enumerate() {
-                ledger.apply(transfer, height).unwrap_or_else(|why| broken(index, why));
+                ledger.apply(transfer, height, parameters).unwrap_or_else(|why| broken(index, why));
             }
+            self.fees_paid = self.fees_paid.saturating_add(ledger.end_block(parameters));
         };
         if let ((), Some(index)) = rayon::join(pay, || first_forgery(transfers, id)) {
             broken(index, "lacks its sender's signature");
@@ -154,6 +161,7 @@ impl Chain {
 
     fn note_balances(&mut self, ledger: &Ledger) {
         let height = self.tip();
+        self.supplies.push(ledger.supply);
         for ((_, address), balance) in self.balances.range_mut((height, [0; 32])..=(height, [0xff; 32])) {
             *balance = ledger.balance(address);
         }
@@ -213,7 +221,8 @@ pub(crate) fn check_block(
         header.height == height
             && header.transfers as usize == transfers.len()
             && header.root.0 == merkle_root(transfers)
-            && header.register.0 == register_root(transfers, &record.committee.chain)
+            && (header.announces().is_some()
+                || header.register.0 == register_root(transfers, &record.epochs.chain))
     });
     if record.is_honest(validator) {
         let what =

@@ -9,18 +9,21 @@ use anyhow::{Context, Result, ensure};
 use foldhash::{HashMap, HashMapExt};
 use sha2::{Digest, Sha256};
 
-use crate::format::{Address, Committee, Transfer};
+use crate::format::{Address, Epochs, Parameters, Transfer};
 
 pub(crate) struct Ledger {
+    /// Of the accounts that hold money.
     balances: HashMap<Address, u64>,
-    least_balance: u64,
+    pub supply: u64,
+    /// What the transfers of the present block have paid so far.
+    fees: u64,
     replay_window: u64,
 }
 
 impl Ledger {
     /// Reads the accounts file, which must be the one that the genesis names.
-    pub(crate) fn open(path: &Path, committee: &Committee) -> Result<Ledger> {
-        let expected = &committee.accounts;
+    pub(crate) fn open(path: &Path, epochs: &Epochs) -> Result<Ledger> {
+        let expected = &epochs.accounts;
         let file = File::open(path).with_context(|| format!("cannot open {}", path.display()))?;
         let wrong_file = || format!("{} is not the accounts file that the genesis names", path.display());
         ensure!(expected.count.checked_mul(40) == Some(file.metadata()?.len()), wrong_file());
@@ -35,13 +38,13 @@ impl Ledger {
         }
         let supply: u128 = balances.values().map(|balance| u128::from(*balance)).sum();
         ensure!(digest.finalize()[..] == expected.hash.0 && supply == expected.supply.0.into(), wrong_file());
-        let least_balance = committee.least_balance;
+        let least_balance = epochs.at(0).parameters.least_balance;
         ensure!(
             balances.values().all(|held| *held >= least_balance),
             "an opening balance is below the least"
         );
         ensure!(!balances.keys().any(is_free_for_all), "an opening account has small order");
-        Ok(Ledger { balances, least_balance, replay_window: committee.replay_window })
+        Ok(Ledger { balances, supply: expected.supply.0, fees: 0, replay_window: epochs.replay_window })
     }
 
     pub(crate) fn balance(&self, address: &Address) -> u64 {
@@ -50,21 +53,63 @@ impl Ledger {
 
     /// Applies a transfer of the block at `height`, or says which rule it breaks. Signatures and repeats are
     /// checked elsewhere, in bulk.
-    pub(crate) fn apply(&mut self, transfer: &Transfer, height: u64) -> Result<(), &'static str> {
-        let amount = transfer.amount();
-        let funds = self.balances.entry(transfer.sender()).or_default();
-        *funds = funds.checked_sub(amount).ok_or("is not funded")?;
-        *self.balances.entry(transfer.receiver()).or_default() += amount;
-        let parties = [transfer.sender(), transfer.receiver()].map(|party| self.balance(&party));
-        if parties.iter().any(|&held| held != 0 && held < self.least_balance) {
+    pub(crate) fn apply(
+        &mut self,
+        transfer: &Transfer,
+        height: u64,
+        rules: &Parameters,
+    ) -> Result<(), &'static str> {
+        let (amount, accounts) = (transfer.amount(), self.balances.len());
+        let parties @ [sender, receiver] = [transfer.sender(), transfer.receiver()];
+        if rules.issuer == Some(sender) {
+            let supply = self.supply.checked_add(amount).filter(|supply| Some(*supply) <= rules.max_supply);
+            self.supply = supply.ok_or("mints more than the supply may be")?;
+        } else {
+            let left = amount.checked_add(rules.fee).and_then(|cost| self.balance(&sender).checked_sub(cost));
+            match left.ok_or("is not funded")? {
+                0 => self.balances.remove(&sender),
+                left => self.balances.insert(sender, left),
+            };
+            self.fees += rules.fee;
+        }
+        if rules.issuer == Some(receiver) {
+            self.supply -= amount;
+        } else {
+            self.credit(receiver, amount);
+        }
+        let is_exempt = |party: &Address| [rules.issuer, rules.fee_account].contains(&Some(*party));
+        if parties
+            .iter()
+            .any(|party| (1..rules.least_balance).contains(&self.balance(party)) && !is_exempt(party))
+        {
             return Err("leaves an account below the least balance");
         }
+        let is_over =
+            rules.max_accounts.is_some_and(|most| self.balances.len() > accounts.max(most as usize));
         match transfer.expires().checked_sub(height) {
             None => Err("had expired"),
             Some(left) if left >= self.replay_window => Err("was not yet valid"),
             _ if amount == 0 => Err("moves nothing"),
             _ if is_free_for_all(&transfer.receiver()) => Err("pays an address of small order"),
+            _ if parties.iter().any(|party| rules.former_issuers.contains(party)) => {
+                Err("names a former issuer")
+            }
+            _ if sender == receiver && rules.issuer == Some(sender) => Err("is from the issuer to itself"),
+            _ if is_over && rules.fee_account != Some(receiver) => Err("opens one account too many"),
             _ => Ok(()),
+        }
+    }
+
+    /// Gives the block's fees to the fee account, and returns them.
+    pub(crate) fn end_block(&mut self, rules: &Parameters) -> u64 {
+        let fees = std::mem::take(&mut self.fees);
+        rules.fee_account.into_iter().for_each(|account| self.credit(account, fees));
+        fees
+    }
+
+    fn credit(&mut self, address: Address, amount: u64) {
+        if amount > 0 {
+            *self.balances.entry(address).or_default() += amount;
         }
     }
 }

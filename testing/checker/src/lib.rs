@@ -33,5 +33,5 @@ pub fn check(dir: &Path) -> anyhow::Result<Report> {
     let witness = &Witness::new(record, findings);
     let chain = &Chain::replay(record, witness, findings)?;
     checks::run(&Case { record, witness, chain, timeline: &Timeline::new(record), findings });
-    Ok(findings.report())
+    Ok(findings.report(chain.fees_paid))
 }

@@ -15,6 +15,8 @@ pub struct Report {
     pub promises: Vec<Promise>,
     /// The first few violations of each promise, as `name: what happened`. Empty when none was violated.
     pub violations: Vec<String>,
+    /// The fees of all the transfers that were replayed.
+    pub fees_paid: u64,
 }
 
 /// One promise's verdict.
@@ -67,6 +69,10 @@ rules! {
     OneOutcome "one_outcome" "slots whose outcome came from two validators or more",
     // The audited chain links up from the genesis block, and nobody has another final block at any height.
     OneChain "one_chain" "heights whose block came from two validators or more",
+    // Each change that an honest validator serves is proven final and has the approval of 60% of both committees. Nobody proves
+    // a rival. The chain announces exactly those changes, and each block is in the epoch that they give its height. In the
+    // audit, a validator lists all that have been final for 10 s.
+    Epochs "epochs_are_approved" "blocks, changes and lists of changes",
     // Every block fetched in full is proven, and its transfers give its root. An honest validator may refuse a block only
     // with `busy`, if it has been so at that question for under 10 s, and has not gone as long without serving any; or if
     // the block, its own start, or the network's healing is under 10 s old. The same goes for an old receipt, but that it
@@ -98,7 +104,7 @@ rules! {
     // The proof of a skipped slot passes over it, and the chain has no block there.
     Skipped "skipped_is_definitive" "answers of \"skipped\"",
     // Each balance is the replay's at the height that it states. So is each that a certified snapshot proves, whoever serves
-    // it, and an honest validator's proof verifies.
+    // it, and an honest validator's proof verifies. So is the supply in a status.
     Balances "balances_match" "balances",
     // Each block's time follows from its parent's by the rule, and never goes back. No leap, and no honest leader's clock,
     // is over 1 s later than a client first saw the block, and some honest leader's is within a minute of that. The detail
@@ -175,9 +181,9 @@ impl Findings {
         self.0[rule as usize].notes.lock().push(text);
     }
 
-    pub(crate) fn report(&self) -> Report {
+    pub(crate) fn report(&self, fees_paid: u64) -> Report {
         let whole = self.0[Rule::WholeRecord as usize].failures.load(Relaxed) == 0;
-        let mut report = Report { promises: Vec::new(), violations: Vec::new() };
+        let mut report = Report { promises: Vec::new(), violations: Vec::new(), fees_paid };
         for (tally, (name, unit)) in self.0.iter().zip(RULES) {
             let (cases, failures) = (tally.cases.load(Relaxed), tally.failures.load(Relaxed));
             let (verdict, summary) = match (failures, cases) {

@@ -1,6 +1,6 @@
 //! What the faults made of the cluster at each moment, and so which promises of time applied.
 
-use crate::record::{Action, Answer, Disk, Line, Record};
+use crate::record::{Action, Answer, Disk, Event, Line, Record};
 
 #[derive(Clone, Copy, PartialEq, PartialOrd)]
 enum Life {
@@ -16,6 +16,8 @@ enum Life {
 pub(crate) struct Member {
     life: Life,
     paused: bool,
+    /// Its keys have left the committee, so it owes no answers.
+    retired: bool,
     /// Whether its log has all its votes, so that it may resume in a stall.
     remembers: bool,
     /// When it was last restarted, and on what disk.
@@ -24,15 +26,15 @@ pub(crate) struct Member {
 
 impl Member {
     pub(crate) fn is_running(&self) -> bool {
-        self.life != Life::Dead && !self.paused
+        self.life != Life::Dead && !self.paused && !self.retired
     }
 
     pub(crate) fn is_voting(&self) -> bool {
-        matches!(self.life, Life::Voting | Life::Back) && !self.paused
+        matches!(self.life, Life::Voting | Life::Back) && self.is_running()
     }
 
     pub(crate) fn is_back(&self) -> bool {
-        self.life == Life::Back && !self.paused
+        self.life == Life::Back && self.is_running()
     }
 
     fn is_able(&self) -> bool {
@@ -44,6 +46,8 @@ impl Member {
 #[derive(Clone, Default)]
 pub(crate) struct Period {
     pub from_us: u64,
+    /// The epoch whose stakes count. It begins when a watched validator announces the boundary block before it.
+    epoch: usize,
     pub members: Vec<Member>,
     pub partitioned: bool,
     /// Partitioned or degraded.
@@ -56,7 +60,7 @@ pub(crate) struct Period {
 
 impl Period {
     /// Applies a line of the log, and says whether it changed anything.
-    fn apply(&mut self, at_us: u64, line: &Line) -> bool {
+    fn apply(&mut self, at_us: u64, line: &Line, record: &Record) -> bool {
         let mut change = |ids: &[usize], edit: &dyn Fn(&mut Member)| {
             ids.iter().for_each(|id| edit(&mut self.members[*id]))
         };
@@ -69,9 +73,22 @@ impl Period {
             Line::Fault(Action::Resume { validators }) => change(validators, &|member| member.paused = false),
             Line::Fault(Action::Restart { validators, disk }) => change(validators, &|member| {
                 let remembers = member.remembers && *disk == Disk::Intact;
-                *member =
-                    Member { life: Life::Returning, paused: false, remembers, restart: Some((at_us, *disk)) };
+                *member = Member {
+                    life: Life::Returning,
+                    paused: false,
+                    remembers,
+                    restart: Some((at_us, *disk)),
+                    ..*member
+                };
             }),
+            // It has the activation delay to catch up in, so it is no excuse if it does not vote by then.
+            Line::Join { validator } => change(&[*validator], &|member| {
+                (member.life, member.restart) = (Life::Voting, Some((at_us, Disk::Empty)));
+            }),
+            Line::Event { validator, event } if record.is_honest(*validator) => {
+                let Event::Final { header, .. } = &**event else { return false };
+                return self.enter(record.epochs.number_at_height(header.height.saturating_add(1)), record);
+            }
             Line::Fault(Action::Partition) => (self.partitioned, self.disturbed) = (true, true),
             Line::Fault(Action::Degrade) => self.disturbed = true,
             Line::Fault(Action::Heal) => (self.partitioned, self.disturbed) = (false, false),
@@ -96,8 +113,22 @@ impl Period {
         true
     }
 
+    /// Moves on to `epoch`, and says whether that is a later one.
+    fn enter(&mut self, epoch: usize, record: &Record) -> bool {
+        if epoch <= self.epoch {
+            return false;
+        }
+        let known = &record.epochs.known;
+        for (id, member) in self.members.iter_mut().enumerate() {
+            member.retired = !known[epoch].committee.contains(id)
+                && known[..epoch].iter().any(|it| it.committee.contains(id));
+        }
+        self.epoch = epoch;
+        true
+    }
+
     fn weighed(&self, from_us: u64, record: &Record) -> Period {
-        let committee = &record.committee;
+        let committee = &record.epochs.known[self.epoch].committee;
         let honest = |test: fn(&Member) -> bool| {
             committee.stake_of(|id| record.is_honest(id) && test(&self.members[id]))
         };
@@ -120,11 +151,14 @@ pub(crate) struct Timeline {
 
 impl Timeline {
     pub(crate) fn new(record: &Record) -> Timeline {
-        let member = Member { life: Life::Back, paused: false, remembers: true, restart: None };
+        let member =
+            Member { life: Life::Back, paused: false, retired: false, remembers: true, restart: None };
         let mut now = Period { members: vec![member; record.nodes()], ..Period::default() };
+        let newcomers = (0..record.validators).filter(|id| !record.epochs.committee(0).contains(*id));
+        newcomers.for_each(|id| now.members[id].life = Life::Dead);
         let mut periods = vec![now.weighed(0, record)];
         for (at_us, line) in &record.log.lines {
-            if now.apply(*at_us, line) {
+            if now.apply(*at_us, line, record) {
                 periods.push(now.weighed(*at_us, record));
             }
         }
@@ -132,7 +166,7 @@ impl Timeline {
             periods,
             start_us: record.log.load_starts_us.iter().copied().min().unwrap_or(0),
             end_us: record.log.drained_us.first().copied().unwrap_or(0),
-            limit_us: u64::from(record.committee.slot_ms.max(400)) * 5_000,
+            limit_us: u64::from(record.epochs.slot_ms.max(400)) * 5_000,
         }
     }
 

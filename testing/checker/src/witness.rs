@@ -6,7 +6,9 @@ use anyhow::Result;
 use foldhash::HashSet;
 use parking_lot::{Mutex, MutexGuard};
 
-use crate::format::{BlockId, Certificate, Claim, Header, Proof, Signers, Vote};
+use crate::format::{
+    BlockId, Certificate, Claim, Header, Hex, Proof, SLOTS_PER_EPOCH, Signers, Vote, epoch_of,
+};
 use crate::record::Record;
 use crate::report::{Findings, Rule};
 
@@ -35,6 +37,17 @@ pub(crate) struct Seen {
 }
 
 impl Seen {
+    /// The slot that follows `slot`. After the last final block of an epoch that has ended, that is the next epoch's first.
+    pub(crate) fn slot_after(&self, slot: u64) -> u64 {
+        let (next, end) =
+            (slot.saturating_add(1), (epoch_of(slot) as u64 + 1).saturating_mul(SLOTS_PER_EPOCH));
+        let block =
+            self.blocks.range(BlockId { slot: next, hash: Hex([0; 32]) }..).next().map(|(id, _)| id.slot);
+        let has_ended =
+            block.map_or_else(|| self.claims.iter().any(|claim| claim.slot() > end), |slot| slot > end);
+        if has_ended { end + 1 } else { next }
+    }
+
     /// The greatest height that some client knew to be final at `at_us`.
     pub(crate) fn height_at(&self, at_us: u64) -> u64 {
         let mut newest_first = self.blocks.values().rev();
@@ -64,14 +77,11 @@ impl<'a> Witness<'a> {
 
     /// Verifies a proof and remembers its blocks. A liar's valid proof counts like any other.
     pub(crate) fn proof(&self, proof: &Proof, source: Source) -> bool {
-        let certificates = proof.rests_on(&self.record.committee.chain);
+        let certificates = proof.rests_on(&self.record.epochs);
         let result = certificates.and_then(|all| all.into_iter().try_for_each(|one| self.verify(one)));
         let valid = self.judge(result, proof.header.slot, source);
         if valid {
-            [&proof.header]
-                .into_iter()
-                .chain(&proof.descendants)
-                .for_each(|header| self.block(header, source));
+            proof.headers().for_each(|header| self.block(header, source));
         }
         valid
     }
@@ -88,7 +98,7 @@ impl<'a> Witness<'a> {
     }
 
     pub(crate) fn block(&self, header: &Header, source: Source) {
-        let id = header.id(&self.record.committee.chain);
+        let id = header.id(&self.record.epochs.chain);
         let mut seen = self.seen();
         let new = || Sighting { header: *header, first_us: source.at_us, validators: BTreeSet::new() };
         let sighting = seen.blocks.entry(id).or_insert_with(new);
@@ -104,7 +114,7 @@ impl<'a> Witness<'a> {
         if self.seen().verified.contains(certificate) {
             return Ok(());
         }
-        certificate.verify(&self.record.committee)?;
+        certificate.verify(&self.record.epochs)?;
         let mut seen = self.seen();
         seen.verified.insert(certificate.clone());
         seen.claims.insert(certificate.claim);

@@ -141,7 +141,7 @@ fn check_lines(case: &Case) {
 fn check_stream(case: &Case, validator: usize, from_height: u64, heights: &[u64], hashes: &[Hex<32>]) {
     for (i, (height, due)) in heights.iter().zip(from_height..=u64::MAX).enumerate() {
         let audited =
-            case.chain.headers.get(due as usize).map(|header| header.id(&case.record.committee.chain).hash);
+            case.chain.headers.get(due as usize).map(|header| header.id(&case.record.epochs.chain).hash);
         let right = audited.map_or(!case.chain.never_reached(due), |hash| hashes.get(i) == Some(&hash));
         case.findings.require(Rule::Streams, *height == due && right, || {
             format!("where the chain's block {due} was due, validator {validator} streamed another, of height {height}")

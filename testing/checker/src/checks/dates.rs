@@ -1,7 +1,7 @@
 //! Blocks' times: by the rule of `docs/reference/formats.md`, and against the clocks of the clients that saw them.
 
 use super::Case;
-use crate::format::{Committee, Header, Time};
+use crate::format::{Epochs, Header, Time};
 use crate::report::Rule;
 
 const LATEST_MS: u64 = 253_402_300_799_999;
@@ -12,12 +12,16 @@ const SKEW_MS: u64 = 1_000;
 
 pub(super) fn check(case: &Case) {
     let Case { record, findings, .. } = case;
-    let (committee, seen) = (&record.committee, case.witness.seen());
-    let Committee { protocol, slot_ms, start_ms, .. } = *committee;
-    let dating = Dating { protocol, slot_ms: slot_ms.into(), start_ms };
+    let (epochs, seen) = (&record.epochs, case.witness.seen());
+    let Epochs { slot_ms, start_ms, .. } = *epochs;
     let (mut least_delay_ms, mut most_ahead_ms) = (None::<u64>, 0);
     for (parent, header) in case.chain.headers.iter().zip(&case.chain.headers[1..]) {
         let Header { height, time, .. } = *header;
+        let dating = Dating {
+            protocol: epochs.at(header.slot).parameters.protocol,
+            slot_ms: slot_ms.into(),
+            start_ms,
+        };
         let parent = (parent.slot, parent.time);
         let (was, due) = (dating.was(parent), dating.time_after(parent, header.slot, time.leader_ms));
         findings.require(Rule::Dated, time == due, || format!("height {height} has {time:?} for {due:?}"));
@@ -26,8 +30,7 @@ pub(super) fn check(case: &Case) {
             findings
                 .violate(Rule::Dated, format!("height {height} goes back from {was} to {}", time.unix_ms));
         }
-        let Some(seen_ms) = seen.blocks.get(&header.id(&committee.chain)).map(|it| it.first_us / 1_000)
-        else {
+        let Some(seen_ms) = seen.blocks.get(&header.id(&epochs.chain)).map(|it| it.first_us / 1_000) else {
             continue;
         };
         let require_past = |what, ms: u64| {
@@ -40,7 +43,7 @@ pub(super) fn check(case: &Case) {
             require_past("leaps to", time.unix_ms);
             findings.note(Rule::Dated, format!("a leap at height {height}"));
         }
-        if record.is_honest(committee.leader(header.slot)) {
+        if record.is_honest(epochs.leader(header.slot)) {
             require_past("has an honest leader whose clock read", time.leader_ms);
             let delay_ms = seen_ms.saturating_sub(time.leader_ms);
             least_delay_ms = Some(least_delay_ms.map_or(delay_ms, |least| least.min(delay_ms)));

@@ -48,7 +48,7 @@ fn find_flood(case: &Case, file: &Path) -> std::io::Result<()> {
     let mut entries = Entries::open(file)?;
     while let Some(entry) = entries.next_load()? {
         if let LoadEntry::Offered(transfer) = entry {
-            case.chain.find(&transfer.id(&case.record.committee.chain));
+            case.chain.find(&transfer.id(&case.record.epochs.chain));
         }
     }
     Ok(())
@@ -89,7 +89,7 @@ impl Client<'_> {
         let Case { record, chain, witness, .. } = self.case;
         self.offered.par_extend(chunk.par_iter().filter_map(|entry| {
             let LoadEntry::Offered(transfer) = entry else { return None };
-            let place = chain.find(&transfer.id(&record.committee.chain));
+            let place = chain.find(&transfer.id(&record.epochs.chain));
             Some(Offered { leaf: transfer.leaf(), expires: transfer.expires(), place, state: State::Waiting })
         }));
         self.proofs.par_extend(chunk.par_iter().filter_map(|entry| {

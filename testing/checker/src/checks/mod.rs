@@ -2,6 +2,7 @@
 
 mod audit;
 mod dates;
+mod epochs;
 mod load;
 mod outcomes;
 mod probes;
@@ -37,6 +38,7 @@ pub(crate) fn run(case: &Case) {
     // These judge the whole of what it saw.
     reads::check_freshness(case);
     outcomes::check(case);
+    epochs::check(case);
     dates::check(case);
     votes::check_evidence(case);
     votes::check_honest_votes(case);

@@ -3,7 +3,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use super::Case;
-use crate::format::{BlockId, Claim};
+use crate::format::{BlockId, Claim, Epochs, SLOTS_PER_EPOCH, epoch_of};
 use crate::report::Rule;
 use crate::witness::Seen;
 
@@ -11,27 +11,34 @@ pub(super) fn check(case: &Case) {
     let seen = case.witness.seen();
     check_slots(case, &seen);
     check_heights(case, &seen);
-    let committee = &case.record.committee;
-    if committee.reaches(committee.stake_of(|id| !case.record.is_honest(id)), 20) {
+    let mut committees = case.record.epochs.known.iter().map(|epoch| &epoch.committee);
+    if committees.any(|it| it.reaches(it.stake_of(|id| !case.record.is_honest(id)), 20)) {
         case.findings
             .note(Rule::OneOutcome, "20% of the stake or more lied, so a fork breaks no promise".into());
     }
 }
 
 /// Blocks with a header in the record, their parents, and blocks that certificates from anywhere make final.
-fn final_blocks(seen: &Seen) -> BTreeSet<BlockId> {
+/// What an epoch certifies after its boundary block is a suffix block, and no part of the chain.
+fn final_blocks(seen: &Seen, epochs: &Epochs) -> BTreeSet<BlockId> {
+    let headers = seen.blocks.values().map(|sighting| &sighting.header);
+    let boundaries = Vec::from_iter(
+        headers.filter(|it| epochs.number_at_height(it.height.saturating_add(1)) > epoch_of(it.slot)),
+    );
+    let is_suffix = |slot| boundaries.iter().any(|it| it.slot < slot && epoch_of(it.slot) == epoch_of(slot));
     let certified = seen.claims.iter().filter_map(|claim| match *claim {
         Claim::FastFinal(block) => Some(block),
         Claim::Notar(block) if seen.claims.contains(&Claim::Final(block.slot)) => Some(block),
         _ => None,
     });
+    let certified = certified.filter(|block| !is_suffix(block.slot));
     seen.blocks.iter().flat_map(|(id, sighting)| [*id, sighting.header.parent]).chain(certified).collect()
 }
 
 fn check_slots(case: &Case, seen: &Seen) {
     let findings = case.findings;
     let mut by_slot: BTreeMap<u64, BlockId> = BTreeMap::new();
-    for block in final_blocks(seen) {
+    for block in final_blocks(seen, &case.record.epochs) {
         if let Some(other) = by_slot.insert(block.slot, block) {
             findings.violate(Rule::OneOutcome, format!("{other} and {block} are both final"));
         }
@@ -44,7 +51,10 @@ fn check_slots(case: &Case, seen: &Seen) {
                 .violate(Rule::OneOutcome, format!("{block} is final, and {id} skips that slot for good"));
         }
         if sighting.validators.len() > 1 {
-            findings.count(Rule::OneOutcome, header.slot.saturating_sub(header.parent.slot) as usize);
+            findings.count(
+                Rule::OneOutcome,
+                header.slot.saturating_sub(header.parent.slot).min(header.slot % SLOTS_PER_EPOCH) as usize,
+            );
         }
     }
 }

@@ -12,11 +12,11 @@ pub(super) fn check(case: &Case) {
     let mut overspent: BTreeMap<Address, BTreeSet<_>> = BTreeMap::new();
     for request in record.log.requests() {
         let Some(transfer) = request.transfer else { continue };
-        let place = chain.find(&transfer.id(&record.committee.chain));
+        let place = chain.find(&transfer.id(&record.epochs.chain));
         let purpose = request.purpose;
         let honest = record.is_honest(request.validator);
         match purpose {
-            Purpose::Forged if transfer.is_signed(&record.committee.chain) => {
+            Purpose::Forged if transfer.is_signed(&record.epochs.chain) => {
                 findings.violate(
                     Rule::WholeRecord,
                     format!("{request}, was sent a \"forged\" transfer that is well signed"),

@@ -4,7 +4,7 @@ use rayon::prelude::*;
 
 use super::{Case, parse_hash};
 use crate::format::{Account, Address, BalanceProof, Hash, Proof};
-use crate::record::{Answer, Balance, Receipt, Request, SlotStatus, Statement};
+use crate::record::{Answer, Balance, Progress, Receipt, Request, SlotStatus, Statement};
 use crate::report::Rule;
 use crate::witness::Source;
 
@@ -48,12 +48,21 @@ fn check_answer(case: &Case, request: &Request) {
         }
         Answer::Balance(balance) if honest => check_balance(case, request, balance),
         Answer::BalanceProof(address, proof) => check_balance_proof(case, request, *address, proof),
+        Answer::Progress(Progress { supply: Some(supply), height, .. }) if honest => {
+            let replayed = case.chain.supplies.get(*height as usize);
+            case.findings.require(Rule::Balances, replayed.is_none_or(|it| *it == supply.0), || {
+                format!(
+                    "{request}, gave a supply of {} at height {height}; the replay has {replayed:?}",
+                    supply.0
+                )
+            });
+        }
         Answer::Malformed(why) if honest => {
             case.findings.violate(Rule::ProofsVerify, format!("{request}, gave an unreadable answer: {why}"));
         }
         answer if honest && answer.is_problem("expired") => {
             let Some(transfer) = request.transfer else { return };
-            let place = case.chain.find(&transfer.id(&case.record.committee.chain));
+            let place = case.chain.find(&transfer.id(&case.record.epochs.chain));
             case.check_expired(request.validator, transfer.expires(), place);
         }
         _ => {}
@@ -66,7 +75,7 @@ fn number(request: &Request, prefix: &str) -> Option<u64> {
 
 /// The id of the transfer that was sent or asked about.
 fn transfer_id(case: &Case, request: &Request) -> Option<Hash> {
-    let sent = request.transfer.map(|transfer| transfer.id(&case.record.committee.chain));
+    let sent = request.transfer.map(|transfer| transfer.id(&case.record.epochs.chain));
     sent.or_else(|| parse_hash(request.subject("/v1/transfers/")?))
 }
 
@@ -82,7 +91,7 @@ fn check_proof(case: &Case, request: &Request, proof: &Proof, rule: Rule, suppor
 fn check_receipt(case: &Case, request: &Request, receipt: &Receipt, asked: Option<Hash>) {
     let source = Source { validator: request.validator, at_us: request.at_us };
     let Receipt { transfer, index, path, block } = receipt;
-    let id = transfer.id(&case.record.committee.chain);
+    let id = transfer.id(&case.record.epochs.chain);
     let path: Vec<Hash> = path.iter().map(|hash| hash.0).collect();
     let valid = case.witness.proof(block, source) && block.header.includes(transfer.leaf(), *index, &path);
     if case.record.is_honest(source.validator) {
@@ -100,7 +109,7 @@ fn check_receipt(case: &Case, request: &Request, receipt: &Receipt, asked: Optio
 /// A page holds exactly the account's transfers from where it was asked to begin up to its `next`.
 fn check_statement(case: &Case, request: &Request, page: &Statement) {
     for receipt in &page.transfers {
-        check_receipt(case, request, receipt, Some(receipt.transfer.id(&case.record.committee.chain)));
+        check_receipt(case, request, receipt, Some(receipt.transfer.id(&case.record.epochs.chain)));
     }
     let listed: Vec<_> = page.transfers.iter().map(|it| (it.block.header.height, it.index)).collect();
     let due: Vec<_> = case.chain.statement(&page.address, page.from..page.next).collect();
@@ -123,7 +132,7 @@ fn check_balance(case: &Case, request: &Request, answer: &Balance) {
 
 /// What verifies must be true, whoever serves it: the block, the balance asked for, and all the others on its page.
 fn check_balance_proof(case: &Case, request: &Request, asked: Address, proof: &BalanceProof) {
-    if let Err(why) = proof.verify(asked, &case.record.committee) {
+    if let Err(why) = proof.verify(asked, &case.record.epochs) {
         let is_liar = !case.record.is_honest(request.validator);
         return case
             .findings

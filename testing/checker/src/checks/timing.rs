@@ -199,7 +199,7 @@ fn verify_event(case: &Case, at_us: u64, line: &Line) -> bool {
                 || format!("validator {validator} announced slot {} with another header's hash", header.slot);
             case.findings.require(
                 Rule::ProofsVerify,
-                header.id(&case.record.committee.chain).hash == *hash,
+                header.id(&case.record.epochs.chain).hash == *hash,
                 what,
             );
             true
@@ -263,7 +263,7 @@ impl Waits {
             .last()
             .map_or(0, |tip| tip.slot)
             .max(session.certified_us.keys().copied().max().unwrap_or(0));
-        for slot in first.saturating_add(1)..=last.saturating_add(1) {
+        for slot in slots_from(case, first).skip(1).take_while(|slot| *slot <= last.saturating_add(1)) {
             let final_us = session.finals.reached_us(slot);
             let certified_us = session.certified_us.get(&slot).copied().into_iter().chain(final_us).min();
             let judge = |rule, from_us: u64, wait_us: u64| {
@@ -294,13 +294,22 @@ impl Waits {
     }
 }
 
+/// The slots that the chain passes through.
+fn slots_from(case: &Case, first: u64) -> impl Iterator<Item = u64> {
+    std::iter::successors(Some(first), |&slot| {
+        Some(case.witness.seen().slot_after(slot)).filter(|next| *next > slot)
+    })
+}
+
 /// Whether a liar led any slot from `slot` up to the one that was open when the limit ran out.
 fn held_up_by_liar(case: &Case, session: &Session, slot: u64, from_us: u64) -> bool {
     let in_time = |slot: &u64| {
         session.certified_us.get(slot).is_some_and(|at_us| *at_us <= from_us + case.timeline.limit_us)
     };
-    let open = (slot..u64::MAX).find(|slot| !in_time(slot)).unwrap_or(slot);
-    (slot..=open).any(|slot| !case.record.is_honest(case.record.committee.leader(slot)))
+    let open = slots_from(case, slot).find(|slot| !in_time(slot)).unwrap_or(slot);
+    slots_from(case, slot)
+        .take_while(|slot| *slot <= open)
+        .any(|slot| !case.record.is_honest(case.record.epochs.leader(slot)))
 }
 
 /// After a partition, each watched validator learns of a final slot that none of them knew at the heal.
@@ -311,7 +320,7 @@ fn check_heals(case: &Case, sessions: &[Session]) {
         let heal_us = pair[1].from_us;
         let known =
             sessions.iter().flat_map(|session| &session.finals.0).filter(|(_, at_us)| *at_us <= heal_us);
-        let next = known.map(|(slot, _)| slot.saturating_add(1)).max().unwrap_or(1);
+        let next = case.witness.seen().slot_after(known.map(|(slot, _)| *slot).max().unwrap_or(0));
         for session in sessions {
             let Some(wait_us) = session.wait_us(case, heal_us, session.outcome_us(next)) else {
                 continue;

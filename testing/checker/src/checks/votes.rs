@@ -21,7 +21,7 @@ pub(super) fn check_evidence(case: &Case) {
     findings.count(Rule::Evidence, served.len());
     served.par_iter().for_each(|(evidence, server)| {
         let slot = evidence.slot();
-        let flaw = match evidence.culprit(&record.committee) {
+        let flaw = match evidence.culprit(&record.epochs) {
             Ok(culprit) if record.is_honest(culprit) => {
                 format!("convicts honest validator {culprit}")
             }
@@ -65,7 +65,8 @@ fn check_one_round_forms(case: &Case) {
     for (id, sighting) in &seen.blocks {
         let Some(voters) = seen.voters.get(&Vote::Notar(*id)) else { continue };
         let counts = |voter: usize| voters.contains(voter) && record.is_honest(voter);
-        if !record.committee.reaches(record.committee.stake_of(counts), 80) {
+        let committee = record.epochs.committee(id.slot);
+        if !committee.reaches(committee.stake_of(counts), 80) {
             continue;
         }
         let at_us = sighting.first_us;
@@ -97,7 +98,7 @@ fn check_one_round_is_kept(case: &Case) {
     }
     for request in record.log.requests().filter(|request| request.purpose == Purpose::Audit) {
         let Answer::Block(proof) = &request.answer else { continue };
-        let block = proof.header.id(&record.committee.chain);
+        let block = proof.header.id(&record.epochs.chain);
         let restart = timeline.at(request.at_us).members[request.validator].restart;
         let held = announced.get(&(request.validator, block)).is_some_and(|&at_us| {
             at_us + timeline.limit_us < request.sent_us

@@ -75,7 +75,17 @@ impl Header {
     }
 
     pub(crate) fn id(&self, chain: &Hash) -> BlockId {
-        BlockId { slot: self.slot, hash: Hex(hash(&[&message("block", chain, &self.bytes())])) }
+        let kind = if self.is_suffix() { "suffix" } else { "block" };
+        BlockId { slot: self.slot, hash: Hex(hash(&[&message(kind, chain, &self.bytes())])) }
+    }
+
+    pub(super) fn is_suffix(&self) -> bool {
+        self.transfers == 0 && self.root.0 != ZERO
+    }
+
+    /// The hash of the change, if this is a reconfiguration block.
+    pub(crate) fn announces(&self) -> Option<Hash> {
+        (self.transfers == 0 && self.root.0 == ZERO && self.register.0 != ZERO).then_some(self.register.0)
     }
 
     /// Whether this block's parent link passes over `slot`, which skips it for good.

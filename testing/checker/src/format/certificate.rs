@@ -3,7 +3,7 @@
 use anyhow::{Result, bail, ensure};
 use serde::Deserialize;
 
-use super::{BlockId, Committee, Hash, Header, Hex, message};
+use super::{BlockId, Committee, Epochs, Header, Hex, list, message};
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Deserialize)]
 #[serde(rename_all = "snake_case")]
@@ -23,7 +23,7 @@ impl Vote {
         }
     }
 
-    pub(super) fn message(&self, chain: &Hash) -> Vec<u8> {
+    pub(super) fn message(&self, committee: &Committee) -> Vec<u8> {
         let (tag, content) = match self {
             Vote::Notar(block) => (0, block.bytes()),
             Vote::NotarFallback(block) => (1, block.bytes()),
@@ -31,7 +31,7 @@ impl Vote {
             Vote::SkipFallback(slot) => (3, slot.to_le_bytes().to_vec()),
             Vote::Final(slot) => (4, slot.to_le_bytes().to_vec()),
         };
-        message("vote", chain, &[&[tag], &content[..]].concat())
+        message("vote", &committee.id, &[&[tag], &content[..]].concat())
     }
 
     /// Whether no honest validator casts both.
@@ -87,7 +87,7 @@ impl Signers {
     }
 
     pub(super) fn are_of(&self, committee: &Committee) -> bool {
-        self.ids().all(|id| id < committee.stakes.len()) && self.0.last().is_some_and(|byte| *byte != 0)
+        self.ids().all(|id| committee.contains(id)) && self.0.last().is_some_and(|byte| *byte != 0)
     }
 
     pub(crate) fn add(&mut self, others: &Signers) {
@@ -100,6 +100,12 @@ impl Signers {
 pub(crate) struct Aggregate {
     pub signers: Signers,
     pub(super) signature: Hex<96>,
+}
+
+impl Aggregate {
+    pub(super) fn bytes(&self) -> Vec<u8> {
+        [&list(self.signers.0.len(), &self.signers.0)[..], &self.signature.0].concat()
+    }
 }
 
 #[derive(Clone, PartialEq, Eq, Hash, Deserialize)]
@@ -116,7 +122,13 @@ impl Certificate {
         Some(vote).zip(self.votes.as_ref()).into_iter().chain(fallback.zip(self.fallback_votes.as_ref()))
     }
 
-    pub(crate) fn verify(&self, committee: &Committee) -> Result<()> {
+    pub(crate) fn verify(&self, epochs: &Epochs) -> Result<()> {
+        let verdict = self.verify_by(epochs.committee(self.claim.slot()));
+        ensure!(verdict.is_ok() || epochs.knows(self.claim.slot()), "UnknownEpoch");
+        verdict
+    }
+
+    fn verify_by(&self, committee: &Committee) -> Result<()> {
         let (percent, _, fallback) = self.claim.rule();
         ensure!(fallback.is_some() || self.fallback_votes.is_none(), "WrongCertificate");
         let mut union = Signers::default();
@@ -126,10 +138,7 @@ impl Certificate {
         }
         ensure!(committee.reaches(committee.stake_of(|id| union.contains(id)), percent), "TooLittleStake");
         for (vote, Aggregate { signers, signature }) in self.parts() {
-            ensure!(
-                committee.signed(signers.ids(), &vote.message(&committee.chain), signature),
-                "BadSignature"
-            );
+            ensure!(committee.signed(signers.ids(), &vote.message(committee), signature), "BadSignature");
         }
         Ok(())
     }
@@ -150,10 +159,10 @@ pub(crate) struct Proof {
     pub finality: Finality,
 }
 
-impl Proof {
-    /// Checks all but the certificates' own validity, and returns those that must be valid too.
-    pub(crate) fn rests_on(&self, chain: &Hash) -> Result<Vec<&Certificate>> {
-        let certificates = match &self.finality {
+impl Finality {
+    /// The block that is final if these certificates are valid.
+    pub(super) fn certifies(&self) -> Result<(BlockId, Vec<&Certificate>)> {
+        let certificates = match self {
             Finality::OneRound(certificate) => vec![certificate],
             Finality::TwoRounds { notarization, finalization } => vec![notarization, finalization],
         };
@@ -163,6 +172,18 @@ impl Proof {
             [Claim::Notar(block), Claim::Final(slot)] if slot == block.slot => block,
             _ => bail!("WrongCertificate"),
         };
+        Ok((certified, certificates))
+    }
+}
+
+impl Proof {
+    pub(crate) fn headers(&self) -> impl Iterator<Item = &Header> {
+        [&self.header].into_iter().chain(&self.descendants)
+    }
+
+    /// Checks all but the certificates' own validity, and returns those that must be valid too.
+    pub(crate) fn rests_on(&self, epochs: &Epochs) -> Result<Vec<&Certificate>> {
+        let (chain, (certified, certificates)) = (&epochs.chain, self.finality.certifies()?);
         let (mut reached, mut height) = (self.header.id(chain), self.header.height);
         for header in &self.descendants {
             ensure!(header.parent == reached, "BrokenChain");
@@ -173,6 +194,7 @@ impl Proof {
             (reached, height) = (header.id(chain), header.height);
         }
         ensure!(reached == certified, "BrokenChain");
+        self.headers().try_for_each(|header| epochs.check_place(header))?;
         Ok(certificates)
     }
 }

@@ -3,7 +3,7 @@
 use anyhow::{Result, ensure};
 use serde::Deserialize;
 
-use super::{BlockId, Committee, Hex, Vote, ed25519_holds, message};
+use super::{BlockId, Epochs, Hex, Vote, ed25519_holds, message};
 
 #[derive(Clone, PartialEq, Eq, Hash, Deserialize)]
 pub(crate) struct SignedVote {
@@ -65,15 +65,15 @@ impl Evidence {
     }
 
     /// The validator that this proves to have lied.
-    pub(crate) fn culprit(&self, committee: &Committee) -> Result<usize> {
-        let chain = &committee.chain;
+    pub(crate) fn culprit(&self, epochs: &Epochs) -> Result<usize> {
+        let (chain, committee) = (&epochs.chain, epochs.committee(self.slot()));
         match self {
             Evidence::Votes { voter, votes } => {
                 let voter = usize::from(*voter);
                 ensure!(votes[0].vote.conflicts_with(&votes[1].vote), "NoConflict");
                 for SignedVote { vote, signature } in votes {
                     ensure!(
-                        committee.signed([voter].into_iter(), &vote.message(chain), signature),
+                        committee.signed([voter].into_iter(), &vote.message(committee), signature),
                         "BadSignature"
                     );
                 }
@@ -85,10 +85,7 @@ impl Evidence {
                 for Seal { block, signature } in seals {
                     let signed =
                         message("seal", chain, &[&block.slot.to_le_bytes()[..], &block.hash.0].concat());
-                    ensure!(
-                        ed25519_holds(committee.slice_keys[leader], signature.0, &signed),
-                        "BadSignature"
-                    );
+                    ensure!(ed25519_holds(committee.slice_key(leader), signature.0, &signed), "BadSignature");
                 }
                 Ok(leader)
             }
@@ -97,10 +94,7 @@ impl Evidence {
                 ensure!(slices[0].header.conflicts_with(&slices[1].header), "NoConflict");
                 for SignedSlice { header, signature } in slices {
                     let signed = message("slice", chain, &header.bytes());
-                    ensure!(
-                        ed25519_holds(committee.slice_keys[leader], signature.0, &signed),
-                        "BadSignature"
-                    );
+                    ensure!(ed25519_holds(committee.slice_key(leader), signature.0, &signed), "BadSignature");
                 }
                 Ok(leader)
             }

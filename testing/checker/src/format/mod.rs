@@ -3,7 +3,11 @@
 mod block;
 mod certificate;
 mod committee;
+mod epochs;
 mod evidence;
+mod genesis;
+mod parameters;
+mod proposal;
 mod snapshot;
 mod transfer;
 #[cfg(test)]
@@ -16,7 +20,9 @@ use sha2::{Digest, Sha256};
 pub(crate) use block::{BlockId, Header, Time, merkle_root, register_root};
 pub(crate) use certificate::{Certificate, Claim, Finality, Proof, Signers, Vote};
 pub(crate) use committee::Committee;
+pub(crate) use epochs::{ChangeProof, Epochs, SLOTS_PER_EPOCH, epoch_of};
 pub(crate) use evidence::Evidence;
+pub(crate) use parameters::Parameters;
 pub(crate) use snapshot::BalanceProof;
 pub(crate) use transfer::{Address, Transfer, first_forgery};
 
@@ -75,6 +81,11 @@ impl<'de> Deserialize<'de> for Money {
 
 pub(crate) fn hash(parts: &[&[u8]]) -> Hash {
     parts.iter().fold(Sha256::new(), Sha256::chain_update).finalize().into()
+}
+
+/// The byte form of a list of `count` items.
+fn list(count: usize, items: &[u8]) -> Vec<u8> {
+    [&(count as u32).to_le_bytes(), items].concat()
 }
 
 /// What is hashed or signed for a value of this kind.

@@ -5,7 +5,7 @@ use serde::Deserialize;
 
 use super::block::climb;
 use super::certificate::Aggregate;
-use super::{Account, Address, Committee, Header, Hex, Money, hash, message};
+use super::{Account, Address, Epochs, Header, Hex, Money, hash, message};
 
 #[derive(Deserialize)]
 pub(crate) struct BalanceProof {
@@ -68,18 +68,20 @@ impl BalanceProof {
         self.page.accounts.iter().find(|it| it.address.0 == address).map_or(0, |it| it.balance.0)
     }
 
-    pub(crate) fn verify(&self, address: Address, committee: &Committee) -> Result<()> {
+    pub(crate) fn verify(&self, address: Address, epochs: &Epochs) -> Result<()> {
         let Snapshot { manifest, attested: Aggregate { signers, signature } } = &self.snapshot;
         let path = Vec::from_iter(self.path.iter().map(|hash| hash.0));
         let root = climb(hash(&[&[0], &self.page.bytes()]), self.index, manifest.pages, &path);
         let has_begun = self.index == 0 || self.listed().next().is_some_and(|first| first <= address);
         let has_ended = self.page.next.is_some_and(|next| next.0 <= address);
         ensure!(root == Some(manifest.root.0) && has_begun && !has_ended, "WrongPage");
+        epochs.check_place(&manifest.header)?;
+        let committee = epochs.committee(manifest.header.slot);
         ensure!(signers.are_of(committee), "UnknownSigner");
         ensure!(committee.reaches(committee.stake_of(|id| signers.contains(id)), 60), "TooLittleStake");
         let bytes = [&manifest.header.bytes()[..], &manifest.pages.to_le_bytes(), &manifest.root.0].concat();
         let digest = hash(&[&message("snapshot", &committee.chain, &bytes)]);
-        let attestation = message("attestation", &committee.chain, &digest);
+        let attestation = message("attestation", &committee.id, &digest);
         ensure!(committee.signed(signers.ids(), &attestation, signature), "BadSignature");
         Ok(())
     }

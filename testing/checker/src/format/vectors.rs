@@ -6,10 +6,10 @@ use serde_json::Value;
 
 use super::*;
 
-fn load() -> (Value, Committee) {
+fn load() -> (Value, Epochs) {
     let vectors: Value = serde_json::from_str(include_str!("../../../../docs/vectors.json")).unwrap();
-    let committee = Committee::from_genesis(vectors["genesis"].to_string().as_bytes()).unwrap();
-    (vectors, committee)
+    let epochs = Epochs::from_genesis(vectors["genesis"].to_string().as_bytes()).unwrap();
+    (vectors, epochs)
 }
 
 fn parse<T: DeserializeOwned>(value: &Value) -> T {
@@ -29,18 +29,18 @@ fn judge(list: &Value, verify: impl Fn(&Value) -> Result<()>) {
 
 #[test]
 fn ids_roots_and_leaders() {
-    let (vectors, committee) = load();
-    assert_eq!(Hex(committee.chain), parse(&vectors["chain_id"]));
-    assert_eq!(Header::GENESIS.id(&committee.chain), parse(&vectors["genesis_block"]));
+    let (vectors, epochs) = load();
+    assert_eq!(Hex(epochs.chain), parse(&vectors["chain_id"]));
+    assert_eq!(Header::GENESIS.id(&epochs.chain), parse(&vectors["genesis_block"]));
     for case in cases(&vectors["leaders"]) {
-        assert_eq!(committee.leader(parse(&case["slot"])), case["leader"]);
+        assert_eq!(epochs.leader(parse(&case["slot"])), case["leader"]);
     }
     for case in cases(&vectors["blocks"]) {
         let header: Header = parse(&case["header"]);
-        assert_eq!(header.id(&committee.chain), parse(&case["id"]));
+        assert_eq!(header.id(&epochs.chain), parse(&case["id"]));
         let transfers: Vec<Transfer> = parse(&case["transfers"]);
         assert_eq!(merkle_root(&transfers), header.root.0);
-        assert_eq!(register_root(&transfers, &committee.chain), header.register.0);
+        assert_eq!(register_root(&transfers, &epochs.chain), header.register.0);
     }
 }
 
@@ -54,33 +54,82 @@ fn addresses() {
 
 #[test]
 fn transfers() {
-    let (vectors, committee) = load();
+    let (vectors, epochs) = load();
     for case in cases(&vectors["transfers"]) {
         let transfer: Transfer = parse(&case["transfer"]);
-        assert_eq!(Hex(transfer.id(&committee.chain)), parse(&case["id"]));
-        assert_eq!(transfer.is_signed(&committee.chain), case["valid"]);
-        assert_eq!(first_forgery(&[transfer], &committee.chain).is_none(), case["valid"]);
+        assert_eq!(Hex(transfer.id(&epochs.chain)), parse(&case["id"]));
+        assert_eq!(transfer.is_signed(&epochs.chain), case["valid"]);
+        assert_eq!(first_forgery(&[transfer], &epochs.chain).is_none(), case["valid"]);
     }
 }
 
 #[test]
 fn balances() {
-    let (vectors, committee) = load();
+    let (vectors, epochs) = load();
     judge(&vectors["balances"], |input| {
-        parse::<BalanceProof>(&input["proof"]).verify(parse::<Account>(&input["address"]).0, &committee)
+        parse::<BalanceProof>(&input["proof"]).verify(parse::<Account>(&input["address"]).0, &epochs)
     });
 }
 
 #[test]
 fn certificates_receipts_and_evidence() {
-    let (vectors, committee) = load();
-    judge(&vectors["certificates"], |input| parse::<Certificate>(input).verify(&committee));
-    judge(&vectors["evidence"], |input| parse::<Evidence>(input).culprit(&committee).map(drop));
+    let (vectors, epochs) = load();
+    judge(&vectors["certificates"], |input| parse::<Certificate>(input).verify(&epochs));
+    judge(&vectors["evidence"], |input| parse::<Evidence>(input).culprit(&epochs).map(drop));
     judge(&vectors["receipts"], |input| {
         let proof: Proof = parse(&input["block"]);
         let path: Vec<Hash> = parse::<Vec<Hex<32>>>(&input["path"]).iter().map(|hex| hex.0).collect();
         let leaf = parse::<Transfer>(&input["transfer"]).leaf();
         ensure!(proof.header.includes(leaf, parse(&input["index"]), &path), "NotIncluded");
-        proof.rests_on(&committee.chain)?.iter().try_for_each(|certificate| certificate.verify(&committee))
+        proof.rests_on(&epochs)?.iter().try_for_each(|certificate| certificate.verify(&epochs))
+    });
+}
+
+/// What one knows who has the first so many epochs of the vectors.
+fn knowing(count: usize) -> Epochs {
+    let (vectors, mut epochs) = load();
+    for case in &cases(&vectors["epochs"])[1..count] {
+        epochs.extend(&parse(&case["proof"])).unwrap();
+    }
+    epochs
+}
+
+#[test]
+fn epochs_have_the_published_committees_and_leaders() {
+    let vectors = load().0;
+    let published = cases(&vectors["epochs"]);
+    for (epoch, case) in knowing(published.len()).known.iter().zip(published) {
+        let committee = &epoch.committee;
+        assert_eq!(
+            [Hex(epoch.hash), Hex(committee.id)],
+            ["hash", "committee_id"].map(|key| parse(&case[key]))
+        );
+        assert_eq!(epoch.first_height, case["first_height"]);
+        assert_eq!(epoch.parameters.protocol, case["protocol"]);
+        assert_eq!(epoch.parameters.block_transfers, case["block_transfers"]);
+        assert_eq!(committee.validators.len(), cases(&case["committee"]).len());
+        for listed in cases(&case["committee"]) {
+            let validator = &committee.validators[&parse(&listed["index"])];
+            assert_eq!(
+                (validator.member, validator.stake),
+                (parse(&listed["member"]), parse(&listed["stake"]))
+            );
+        }
+        for turn in cases(&case["leaders"]) {
+            assert_eq!(committee.leader(parse(&turn["slot"])), turn["leader"]);
+        }
+    }
+}
+
+#[test]
+fn proposals_changes_and_proofs_across_epochs() {
+    let (vectors, epochs) = (load().0, knowing(2));
+    judge(&vectors["invalid_proposals"], |input| {
+        parse::<proposal::Proposal>(input).apply(&epochs.known[1], [0; 32], 0).map(drop)
+    });
+    judge(&vectors["epoch_changes"], |input| knowing(parse(&input["known"])).extend(&parse(&input["proof"])));
+    judge(&vectors["epoch_proofs"], |input| {
+        let (epochs, proof) = (knowing(parse(&input["known"])), parse::<Proof>(&input["proof"]));
+        proof.rests_on(&epochs)?.iter().try_for_each(|certificate| certificate.verify(&epochs))
     });
 }

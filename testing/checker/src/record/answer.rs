@@ -3,7 +3,7 @@
 use serde::Deserialize;
 use serde_json::Value;
 
-use crate::format::{Account, Address, BalanceProof, Evidence, Hex, Money, Proof, Transfer};
+use crate::format::{Account, Address, BalanceProof, ChangeProof, Evidence, Hex, Money, Proof, Transfer};
 
 pub(crate) enum Answer {
     /// No answer came.
@@ -25,6 +25,10 @@ pub(crate) enum Answer {
     /// The transfer is "pending" or "unknown".
     NotFinal,
     Evidence(Vec<Evidence>),
+    Epochs {
+        proofs: Vec<ChangeProof>,
+        more: bool,
+    },
 }
 
 /// The answer of `/health` or of `/v1/status`.
@@ -38,6 +42,7 @@ pub(crate) struct Progress {
     pub finalized_slot: Option<u64>,
     #[serde(default)]
     pub since_final_ms: u64,
+    pub supply: Option<Money>,
 }
 
 impl Progress {
@@ -125,6 +130,10 @@ impl Answer {
             }
             ["v1", "slots", _] => Answer::Slot(Deserialize::deserialize(body)?),
             ["v1", "blocks", _] => Answer::Block(Deserialize::deserialize(&body["proof"])?),
+            ["v1", "epochs"] => Answer::Epochs {
+                proofs: Deserialize::deserialize(&body["proofs"])?,
+                more: Deserialize::deserialize(&body["more"])?,
+            },
             ["v1", "evidence"] => Answer::Evidence(Deserialize::deserialize(&body["evidence"])?),
             ["v1", "transfers", ..] => match body["status"].as_str() {
                 Some("pending" | "unknown") => Answer::NotFinal,

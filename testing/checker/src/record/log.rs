@@ -22,6 +22,9 @@ pub(crate) enum Line {
         tip_height: u64,
     },
     Fault(Action),
+    Join {
+        validator: usize,
+    },
     Exit {
         validator: usize,
         status: String,

@@ -13,7 +13,7 @@ pub(crate) use answer::{Answer, Balance, Position, Progress, Receipt, SlotStatus
 pub(crate) use binary::{BlockEntry, Entries, LoadEntry, Reply};
 pub(crate) use log::{Action, Disk, Event, Line, Log, Purpose, Request};
 
-use crate::format::Committee;
+use crate::format::Epochs;
 use crate::report::{Findings, Rule};
 
 /// How many the audit asks, unless it is to ask all.
@@ -36,10 +36,12 @@ struct Validator {
 
 pub(crate) struct Record {
     pub dir: PathBuf,
-    pub committee: Committee,
+    pub epochs: Epochs,
     pub log: Log,
     pub load_files: Vec<PathBuf>,
     pub flood_files: Vec<PathBuf>,
+    /// How many sets of keys validate at some time.
+    pub validators: usize,
     /// The audit asks this many validators at most.
     pub audited_max: usize,
     /// For each validator, and then for each follower.
@@ -53,27 +55,54 @@ impl Record {
                 .with_context(|| format!("{} is no record: it lacks {name}", dir.display()))
         };
         let run: Run = serde_json::from_slice(&read("run.json")?).context("run.json is damaged")?;
-        let committee = Committee::from_genesis(&read("genesis.json")?).context("genesis.json is damaged")?;
-        let same_stakes = run.validators.iter().map(|validator| &validator.stake).eq(&committee.stakes);
+        let epochs = Epochs::from_genesis(&read("genesis.json")?).context("genesis.json is damaged")?;
+        let (founders, stakes) =
+            (epochs.committee(0), run.validators.iter().map(|validator| validator.stake));
+        let same_stakes = !founders.contains(run.validators.len())
+            && stakes.enumerate().all(|(id, stake)| stake == founders.stake(id));
         ensure!(
             same_stakes,
             "run.json and genesis.json list different validators: they are from different runs"
         );
         let validators = run.validators.iter().map(|validator| validator.lie.is_none());
         let honest: Vec<_> = validators.chain((0..run.followers).map(|_| true)).collect();
-        let record = Record {
+        let mut record = Record {
             dir: dir.to_owned(),
             log: Log::read(&files(dir, ".ndjson")?, honest.len(), findings)?,
             load_files: files(dir, ".transfers.zst")?,
             flood_files: files(dir, ".flood.zst")?,
+            validators: run.validators.len(),
             audited_max: if run.audit_all { honest.len() } else { AUDITED_MAX },
             honest,
-            committee,
+            epochs,
         };
+        record.learn_epochs(findings);
         for file in &record.log.broken_tails {
             record.broken_tail(file, "its last line is cut short", findings);
         }
         Ok(record)
+    }
+
+    /// Takes in every change that anyone served. A liar's counts too, if it is proven.
+    fn learn_epochs(&mut self, findings: &Findings) {
+        let mut served = Vec::new();
+        for request in self.log.requests() {
+            if let Answer::Epochs { proofs, .. } = &request.answer {
+                served.extend(proofs.iter().map(|proof| (proof, request)));
+            }
+        }
+        served.sort_by_key(|(proof, _)| proof.epoch());
+        findings.count(Rule::Epochs, served.len());
+        for (proof, request) in served {
+            if let Err(why) = self.epochs.extend(proof)
+                && (self.honest[request.validator] || why.to_string() == "Rival")
+            {
+                findings.violate(
+                    Rule::Epochs,
+                    format!("{request}, gave a change to epoch {}: {why}", proof.epoch()),
+                );
+            }
+        }
     }
 
     /// How many have an API: the validators, and after them the followers, which have no stake.
