@@ -128,8 +128,13 @@ mod tests {
         let trace = ticks.map(|tick| (tick, Mark::Certified(Claim::Skip(tick)))).collect();
         let lines = [(100, fault.clone()), (200, end)]
             .map(|(at_us, it)| Line { at_us, happening: Happening::Fault(it) });
-        let history =
-            History { lines: lines.into(), traces: vec![trace; 3], load: 0..300, outages: Vec::new() };
+        let history = History {
+            lines: lines.into(),
+            boundaries_us: Vec::new(),
+            traces: vec![trace; 3],
+            load: 0..300,
+            outages: Vec::new(),
+        };
         spared(&plan, &history, 100, &fault)
     }
 

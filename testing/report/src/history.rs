@@ -1,12 +1,14 @@
 //! The run as its logs tell it: when the load ran, what went wrong, and who was down when.
 
-use std::collections::BTreeMap;
+use std::collections::BTreeSet;
 use std::ops::Range;
 use std::path::Path;
 
 use anyhow::{Context, Result};
 use rayon::prelude::*;
-use tidewater_chain::ValidatorId;
+use serde::Deserialize;
+use tidewater_api::EpochsPage;
+use tidewater_chain::{Chain, ValidatorId};
 use tidewater_scenario::clock::{Micros, SECOND, to_seconds};
 use tidewater_scenario::fault::Fault;
 use tidewater_scenario::files;
@@ -22,14 +24,18 @@ pub(super) struct History {
     /// Each validator's trace.
     pub(super) traces: Vec<Vec<(Micros, Mark)>>,
     pub(super) load: Range<Micros>,
-    /// For each validator, when it was dead, paused, or back but not yet voting.
+    /// For each validator, when it was dead, paused, back but not yet voting, or outside the committee.
     pub(super) outages: Vec<Vec<Range<Micros>>>,
+    /// When each boundary block was first seen to be final.
+    pub(super) boundaries_us: Vec<Micros>,
 }
 
 impl History {
-    pub(super) fn read(plan: &Plan, dir: &Path) -> Result<Self> {
+    /// It also teaches `chain` the changes that are in the record.
+    pub(super) fn read(plan: &Plan, chain: &Chain, dir: &Path) -> Result<Self> {
         let logs = files::list(dir, LOG_SUFFIX)?.into_par_iter().map(|path| files::read_lines::<Line>(&path));
         let mut lines: Vec<_> = logs.collect::<Result<Vec<_>>>()?.into_iter().flatten().collect();
+        learn_epochs(chain, &lines);
         lines.retain(|line| !matches!(line.happening, Happening::Request(_)));
         lines.sort_by_key(|line| line.at_us);
         let load = lines.iter().find_map(|line| match line.happening {
@@ -42,8 +48,19 @@ impl History {
         let over_us = drained.map_or(Micros::MAX, |line| line.at_us);
         lines.retain(|line| line.at_us <= over_us || !matches!(line.happening, Happening::Fault(_)));
         let traces = plan.ids().into_par_iter().map(|id| trace::read(&dir.join(INSIDE_DIR), id));
-        let mut history = Self { lines, traces: traces.collect::<Result<_>>()?, load, outages: Vec::new() };
-        history.outages = plan.ids().into_par_iter().map(|id| history.find_outages(id)).collect();
+        let reached_us = |height| {
+            let reaches = |line: &&Line| matches!(&line.happening, Happening::Event { event, .. } if event["header"]["height"].as_u64() >= Some(height));
+            Some(lines.iter().find(reaches)?.at_us)
+        };
+        let boundaries_us =
+            chain.epochs().skip(1).map_while(|epoch| reached_us(epoch.first_height - 1)).collect();
+        let mut history =
+            Self { lines, boundaries_us, traces: traces.collect::<Result<_>>()?, load, outages: Vec::new() };
+        history.outages = plan
+            .ids()
+            .into_par_iter()
+            .map(|id| [history.find_outages(id), history.out_of_office(plan, id)].concat())
+            .collect();
         Ok(history)
     }
 
@@ -64,6 +81,15 @@ impl History {
             }
         }
         merged.into_iter().map(|(at_us, fault)| (to_seconds(at_us - self.load.start), fault)).collect()
+    }
+
+    fn epoch_at(&self, at_us: Micros) -> usize {
+        self.boundaries_us.partition_point(|boundary_us| *boundary_us <= at_us)
+    }
+
+    fn out_of_office(&self, plan: &Plan, id: ValidatorId) -> Vec<Range<Micros>> {
+        let starts_us = [0].iter().chain(&self.boundaries_us);
+        spans(starts_us.enumerate().map(|(epoch, &at_us)| (at_us, plan.stake_in(epoch, id) == 0)))
     }
 
     fn find_outages(&self, id: ValidatorId) -> Vec<Range<Micros>> {
@@ -97,8 +123,11 @@ impl History {
                 |fault: &Fault| matches!(fault, Fault::Restart { .. }) && fault.victims().contains(&id);
             let restarts =
                 Vec::from_iter(self.faults().filter(|(_, it)| is_restart(it)).map(|(at_us, _)| at_us));
-            for outage in &self.outages[usize::from(id)] {
-                let last = restarts.iter().rfind(|at_us| outage.contains(at_us));
+            for outage in self.find_outages(id) {
+                let is_member = |at_us| plan.stake_in(self.epoch_at(at_us), id) > 0;
+                let last = restarts
+                    .iter()
+                    .rfind(|&&at_us| outage.contains(&at_us) && is_member(at_us) && is_member(outage.end));
                 longest_us = longest_us.max(last.map_or(0, |at_us| outage.end - at_us));
             }
         }
@@ -111,17 +140,12 @@ impl History {
         if plan.stake_of(plan.ids().filter(|id| !plan.is_honest(*id))) * 5 >= TOTAL_STAKE {
             return spans([(0, true)]);
         }
-        let mut down = BTreeMap::<Micros, i64>::new();
-        for id in plan.ids().filter(|id| plan.is_honest(*id)) {
-            for outage in &self.outages[usize::from(id)] {
-                *down.entry(outage.start).or_default() += plan.role(id).stake as i64;
-                *down.entry(outage.end).or_default() -= plan.role(id).stake as i64;
-            }
-        }
-        let mut stake = 0;
-        let mut excused = spans(down.into_iter().map(|(at_us, change)| {
-            stake += change;
-            (at_us, stake * 5 > TOTAL_STAKE as i64)
+        let moments = BTreeSet::from_iter(
+            self.outages.iter().flatten().flat_map(|it| [it.start, it.end]).chain(self.boundaries_us.clone()),
+        );
+        let mut excused = spans(moments.into_iter().map(|at_us| {
+            let down = plan.ids().filter(|&id| plan.is_honest(id) && !self.was_up(id, &(at_us..at_us)));
+            (at_us, down.map(|id| plan.stake_in(self.epoch_at(at_us), id)).sum::<u64>() * 5 > TOTAL_STAKE)
         }));
         excused.extend(self.disturbances());
         excused
@@ -135,7 +159,10 @@ impl History {
 
     /// Whether a partition kept the validator from 60% of the stake at any time in `during`.
     pub(super) fn was_cut_off(&self, plan: &Plan, id: ValidatorId, during: &Range<Micros>) -> bool {
-        let is_small = |side: &Vec<ValidatorId>| plan.stake_of(side.iter().copied()) * 5 < TOTAL_STAKE * 3;
+        let epoch = self.epoch_at(during.start);
+        let is_small = |side: &Vec<ValidatorId>| {
+            side.iter().map(|id| plan.stake_in(epoch, *id)).sum::<u64>() * 5 < TOTAL_STAKE * 3
+        };
         let state = |(at_us, fault): (_, &Fault)| match fault {
             Fault::Partition { sides, .. } => {
                 Some((at_us, sides.iter().any(|side| side.contains(&id) && is_small(side))))
@@ -154,6 +181,19 @@ impl History {
             .iter()
             .all(|outage| outage.end <= during.start || during.end < outage.start)
     }
+}
+
+/// A change that does not verify is left to the checker.
+fn learn_epochs(chain: &Chain, lines: &[Line]) {
+    let pages = lines.iter().filter_map(|line| match &line.happening {
+        Happening::Request(request) if request.path.starts_with("/v1/epochs") => {
+            EpochsPage::deserialize(&request.body).ok()
+        }
+        _ => None,
+    });
+    let mut proofs = Vec::from_iter(pages.flat_map(|page| page.proofs));
+    proofs.sort_by_key(|proof| proof.change.epoch);
+    proofs.into_iter().for_each(|proof| _ = chain.extend(proof));
 }
 
 /// The stretches in which something holds, from the times at which it is said to or not to.

@@ -26,7 +26,7 @@ use anyhow::Result;
 use rayon::prelude::*;
 use serde::Serialize;
 use tidewater_scenario::Step;
-use tidewater_scenario::clock::{Micros, SECOND, from_seconds};
+use tidewater_scenario::clock::{Micros, SECOND, from_seconds, to_seconds};
 use tidewater_scenario::expect::{self, Judged};
 use tidewater_scenario::fault::Fault;
 use tidewater_scenario::plan::Plan;
@@ -38,6 +38,7 @@ use self::latency::{Backlog, Second, Traffic};
 use self::measure::{Latency, RAMP_US, SETTLE_US, Spans, slowest_per_s};
 
 const MAX_SEND_LAG_MS: f64 = 10.0;
+const NEAR_BOUNDARY_US: Micros = 2 * SECOND;
 
 /// The contents of `report.json`, whose keys `docs/reference/lab.md` explains.
 #[derive(Serialize)]
@@ -50,6 +51,10 @@ pub struct Report {
     all: Latency,
     p99_settled_ms: Option<f64>,
     honest_p99_ms: Option<f64>,
+    committee_changes: usize,
+    boundary_p99_ms: Option<f64>,
+    boundaries_s: Vec<f64>,
+    fees_paid: u64,
     final_per_s: Option<f64>,
     rejoin_max_s: Option<f64>,
     send_lag_p99_ms: Option<f64>,
@@ -98,7 +103,8 @@ struct StepReport {
 impl Report {
     /// Checks and measures the record in `dir`, and writes the report there.
     pub fn write(plan: &Plan, dir: &Path) -> Result<Self> {
-        let (chain, history) = (plan.chain()?, History::read(plan, dir)?);
+        let chain = plan.chain()?;
+        let history = History::read(plan, &chain, dir)?;
         let load = &history.load;
         let traffic = Traffic::read(plan, dir, &chain.id(), load.start)?;
         let settled_us = history.faults().last().map_or(0, |(at_us, _)| at_us + SETTLE_US);
@@ -109,21 +115,31 @@ impl Report {
             regions.map(|(name, place)| (name, traffic.waits(|offer| offer.region == place))).collect();
         let killed = history.faults().filter(|(_, fault)| matches!(fault, Fault::Kill { .. }));
         let killed: BTreeSet<_> = killed.flat_map(|(_, fault)| fault.victims()).collect();
-        let slots = slots::measure(plan, chain.timeline(), &history);
+        let slots = slots::measure(plan, &chain, &history);
         let times: Vec<_> = history.traces.par_iter().map(|trace| split::Times::new(trace)).collect();
         let cost = cost::measure(plan, dir, load, &slots.finals)?;
         let (split, split_transfers) = split::measure(&chain, &times, &traffic.traced);
         let (seconds, checked) = (traffic.seconds(load.start), tidewater_checker::check(dir)?);
         let sick_file = dir.join(record::SICK_FILE);
         let sick_hosts = if sick_file.exists() { files::read_json(&sick_file)? } else { BTreeMap::new() };
+        let is_near_boundary =
+            |at_us| history.boundaries_us.iter().any(|it| it.abs_diff(at_us) <= NEAR_BOUNDARY_US);
         let mut report = Self {
             seed: plan.scenario.seed,
-            validators: plan.roles.len(),
+            validators: plan.founders().len(),
             crashed_percent: stake::to_percent(plan.stake_of(plan.ids().filter(|id| killed.contains(id)))),
             byzantine_percent: stake::to_percent(plan.stake_of(plan.ids().filter(|id| !plan.is_honest(*id)))),
             all: Latency::from(&traffic.waits(|_| true)),
             p99_settled_ms: traffic.waits(|offer| offer.scheduled_us >= settled_us).percentile_ms(99.0),
             honest_p99_ms: traffic.honest_waits().percentile_ms(99.0),
+            committee_changes: history.boundaries_us.len(),
+            boundary_p99_ms: traffic.waits(|offer| is_near_boundary(offer.scheduled_us)).percentile_ms(99.0),
+            boundaries_s: history
+                .boundaries_us
+                .iter()
+                .map(|at_us| to_seconds(at_us.saturating_sub(load.start)))
+                .collect(),
+            fees_paid: checked.fees_paid,
             final_per_s: final_per_s(&traffic, load.start, load.end),
             rejoin_max_s: history.rejoin_max_s(plan),
             send_lag_p99_ms,
@@ -142,13 +158,20 @@ impl Report {
             client_counts: traffic.counts.clone(),
             skips: skips::measure(plan, &chain, &history, &slots.finals),
             spread: blocks::measure(plan, &chain, &history, &times, &slots.finals),
-            upload: upload::measure(&chain, &cost),
+            upload: upload::measure(plan, &chain, &cost, &slots.finals),
             slots,
             split,
             split_transfers,
             seconds,
             cost,
         };
+        if report.committee_changes < plan.changes.len() {
+            report.absent.push(format!(
+                "only {} of {} changes of committee took effect",
+                report.committee_changes,
+                plan.changes.len()
+            ));
+        }
         report.expectations = expect::judge(&plan.scenario.expect, &serde_json::to_value(&report)?);
         report.unmet = expect::unmet(&report.expectations);
         files::write_json(&dir.join("report.json"), &report)?;

@@ -105,7 +105,13 @@ mod tests {
     fn history(outages: &[(Micros, Micros)]) -> History {
         let trace = vec![(0, Mark::Voting), (200, Mark::Voting), (200, Mark::Fenced(41))];
         let outages = outages.iter().map(|&(from, to)| from..to).collect();
-        History { lines: Vec::new(), traces: vec![trace], load: 0..1000, outages: vec![outages] }
+        History {
+            lines: Vec::new(),
+            boundaries_us: Vec::new(),
+            traces: vec![trace],
+            load: 0..1000,
+            outages: vec![outages],
+        }
     }
 
     #[test]

@@ -5,7 +5,7 @@ use std::ops::Range;
 
 use serde::{Deserialize, Serialize};
 use tidewater_api::Event;
-use tidewater_chain::{Claim, Header, Height, Slot, Timeline, ValidatorId};
+use tidewater_chain::{Chain, Claim, Header, Height, Slot, Timeline, ValidatorId};
 use tidewater_scenario::clock::{Micros, SECOND, to_ms};
 use tidewater_scenario::fault::Fault;
 use tidewater_scenario::plan::Plan;
@@ -47,13 +47,15 @@ struct Watch {
     finals: Vec<(Micros, Header)>,
 }
 
-pub(super) fn measure(plan: &Plan, timeline: &Timeline, history: &History) -> Slots {
+pub(super) fn measure(plan: &Plan, chain: &Chain, history: &History) -> Slots {
     let mut watches = watches(history);
     let mut blocks = BTreeMap::<Height, (Micros, Header)>::new();
     for &(at_us, header) in watches.iter().flat_map(|watch| &watch.finals) {
         let first = blocks.entry(header.height).or_insert((at_us, header));
         first.0 = first.0.min(at_us);
     }
+    blocks.values().for_each(|(_, header)| chain.on_final(header));
+    let timeline = chain.timeline();
     // Outcomes are timed as clients saw them. Only the certificates do not wait for a backlog to be fetched.
     let [_, finalized] = slowest_views(timeline, &history.excused(plan), history, &watches);
     let finality_after_heal_ms = after_heals(history, &watches).map(to_ms);
@@ -291,8 +293,13 @@ mod tests {
         };
         // All are killed at 1 s. The watched one votes again from 4.9 s, and enough others from 5 s.
         let (down, excused) = (1_000_000..4_900_000, 1_000_000..5_000_000);
-        let history =
-            History { lines: Vec::new(), traces: Vec::new(), load: 0..8_000_000, outages: vec![vec![down]] };
+        let history = History {
+            lines: Vec::new(),
+            boundaries_us: Vec::new(),
+            traces: Vec::new(),
+            load: 0..8_000_000,
+            outages: vec![vec![down]],
+        };
         let longest_ms = |after: Option<Watch>| {
             let watches: Vec<_> = [watch(0, &[(400, 1), (800, 2)], &[])].into_iter().chain(after).collect();
             slowest_views(&Timeline::default(), std::slice::from_ref(&excused), &history, &watches)

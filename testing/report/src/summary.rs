@@ -18,8 +18,14 @@ impl Report {
         let (all, slots, cost) = (&self.all, &self.slots, &self.cost);
         let (ms, tenths) = (|value| figure(value, 0), |value| figure(value, 1));
         let sick: String = self.sick_hosts.keys().map(|address| format!(", without {address}")).collect();
+        let changes = match self.committee_changes {
+            0 => String::new(),
+            count => {
+                format!("; {count} changes of committee, p99 {} ms around them", ms(self.boundary_p99_ms))
+            }
+        };
         let cluster = format!(
-            "{} validators, {:.1}% of the stake killed at some time, {:.1}% lying, seed {}{sick}",
+            "{} validators, {:.1}% of the stake killed at some time, {:.1}% lying, seed {}{sick}{changes}",
             self.validators, self.crashed_percent, self.byzantine_percent, self.seed
         );
         let counts: String =

@@ -3,8 +3,10 @@
 use std::fmt::{self, Display, Formatter};
 
 use serde::Serialize;
-use tidewater_chain::Chain;
+use tidewater_chain::{Chain, Header};
 use tidewater_rotor::Relays;
+use tidewater_scenario::clock::Micros;
+use tidewater_scenario::plan::Plan;
 
 use super::cost::{Cost, Named, Spender, total};
 use super::summary::figure;
@@ -22,15 +24,28 @@ pub(super) struct Upload {
     pub(super) predicted_relay_bytes_per_s: Vec<f64>,
 }
 
-pub(super) fn measure(chain: &Chain, cost: &Cost) -> Upload {
-    let committee = chain.genesis_committee();
-    let relays = Relays::new(committee, chain.genesis().parameters.relay_cap_percent);
+pub(super) fn measure(plan: &Plan, chain: &Chain, cost: &Cost, finals: &[(Micros, Header)]) -> Upload {
     let relayed = |spender: &Spender| total(&spender.counters, "relay_bytes") / spender.seconds;
     let all: f64 = cost.by_validator.iter().map(relayed).sum();
-    let predicted: Vec<_> = committee.ids().map(|id| relays.share(id) * all).collect();
+    let mut predicted = vec![0.0; plan.roles.len()];
+    let epoch = |(_, header): &(Micros, Header)| chain.epoch_at(header.slot);
+    for blocks in finals.chunk_by(|a, b| epoch(a).number == epoch(b).number) {
+        let (committee, weight) = (&epoch(&blocks[0]).committee, blocks.len() as f64 / finals.len() as f64);
+        let relays = Relays::new(committee, chain.genesis().parameters.relay_cap_percent);
+        predicted
+            .iter_mut()
+            .zip(0..)
+            .filter(|(_, id)| committee.contains(*id))
+            .for_each(|(bytes, id)| *bytes += relays.share(id) * weight * all);
+    }
     let against_predicted =
         |spender: &Spender| ratio(relayed(spender), predicted[usize::from(spender.validator)]);
-    let mut ratios: Vec<_> = cost.by_validator.iter().filter_map(against_predicted).collect();
+    let mut ratios: Vec<_> = cost
+        .by_validator
+        .iter()
+        .filter(|it| plan.founders().contains(&it.validator))
+        .filter_map(against_predicted)
+        .collect();
     ratios.sort_by(f64::total_cmp);
     Upload {
         leader_upload_ratio: ratio(

@@ -54,7 +54,7 @@ impl Api {
     }
 
     fn url(&self, validator: ValidatorId, path: &str) -> String {
-        format!("http://{}{path}", self.plan.address(validator))
+        self.plan.url(validator) + path
     }
 }
 

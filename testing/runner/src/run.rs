@@ -38,7 +38,7 @@ pub fn run(scenario: Scenario, out: &Path, scratch: &Path) -> Result<Report> {
     record::clear(out)?;
     let scratch = tempfile::Builder::new().prefix("scratch-").tempdir_in(scratch);
     let scratch = scratch.context("cannot make a folder for the validators' data")?;
-    let free = FreePorts::claim(scenario.validators as usize + usize::from(scenario.followers))?;
+    let free = FreePorts::claim(scenario.processes().into())?;
     let plan = Plan::new(scenario, vec![Host::local()], free.ports.clone(), scratch.path().to_owned())?;
     let plan = Arc::new(Plan { genesis_ports: FreePorts::usual(free.ports.len()), ..plan });
     eprintln!("making keys for {} validators and {} accounts", plan.roles.len(), plan.scenario.accounts);
@@ -50,7 +50,8 @@ pub fn run(scenario: Scenario, out: &Path, scratch: &Path) -> Result<Report> {
     let (waiting, folder) = (plan.clone(), out.to_owned());
     let ready = thread::spawn(move || {
         let load = Load::prepare(waiting.clone(), 0, &folder)?;
-        wait_until_voting(waiting).map(|()| load)
+        wait_until_voting(waiting)?;
+        load.approve_first_change().map(|()| load)
     });
     tend(&mut cluster, None, |died| match died {
         Some(log) => bail!("a validator could not start: {}", last_lines(log)),
@@ -115,6 +116,7 @@ pub(crate) fn tend(
             eprintln!("{:5.1} s: {}", timed.at_s, timed.fault);
             cluster.inflict(&timed.fault)?;
         }
+        cluster.follow_changes()?;
         for log in cluster.reap()? {
             eprintln!("a validator ended unasked; see {}", log.display());
             done(Some(&log))?;
@@ -162,7 +164,8 @@ fn check_links(plan: Arc<Plan>) -> Result<()> {
 fn wait_until_voting(plan: Arc<Plan>) -> Result<()> {
     let deadline_us =
         now_us() + LAUNCH_PATIENCE_US + LAUNCH_PATIENCE_PER_VALIDATOR_US * plan.roles.len() as u64;
-    let (mut waiting, api): (Vec<_>, _) = (plan.nodes().collect(), Api::new(plan)?);
+    let (mut waiting, api): (Vec<_>, _) =
+        (plan.founders().chain(plan.followers()).collect(), Api::new(plan)?);
     let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build()?;
     while !waiting.is_empty() {
         let count = waiting.len();

@@ -24,6 +24,10 @@ pub enum Who {
     Hosts(Vec<String>),
     /// Every follower, and no validator.
     Followers,
+    /// The keys that changes of committee bring, as far as they have been started.
+    Newcomers,
+    /// The keys that any change of committee removes or replaces.
+    Leavers,
     /// These, which may be followers.
     Ids(Vec<ValidatorId>),
 }

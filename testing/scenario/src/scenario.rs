@@ -14,6 +14,7 @@ use crate::fault::{Timed, Who};
 use crate::files::read_toml;
 use crate::flood::Flood;
 use crate::lie::Lie;
+use crate::plan::changes::fitting_replay_window;
 use crate::profile::Profile;
 
 /// The contents of a file in `scenarios/`. `docs/reference/lab.md` explains each key.
@@ -81,6 +82,8 @@ pub struct Scenario {
     pub byzantine_percent: f64,
     /// How it lies.
     pub lie: Option<Lie>,
+    /// How often the committee changes during the load.
+    pub committee_changes: u16,
     /// Who floods the validators.
     pub floods: Vec<Flood>,
     /// The geography. Its `file` key names a profile that the other keys override.
@@ -95,6 +98,8 @@ pub struct Scenario {
     /// What goes wrong, and when.
     #[serde(rename = "fault")]
     pub faults: Vec<Timed<Who>>,
+    /// For each change of committee, faults whose times count from when its boundary block is due. They may be negative.
+    pub boundary_faults: Vec<Vec<Timed<Who>>>,
     /// Marks a scenario that is meant for `forecast`, and says on what machines.
     pub forecast: Option<Machines>,
     /// Bounds on keys of `report.json`.
@@ -129,12 +134,14 @@ impl Default for Scenario {
             crash_percent: 0.0,
             byzantine_percent: 0.0,
             lie: None,
+            committee_changes: 0,
             floods: Vec::new(),
             profile: Profile::default(),
             tuning: toml::Table::new(),
             groups: Vec::new(),
             load: Vec::new(),
             faults: Vec::new(),
+            boundary_faults: Vec::new(),
             forecast: None,
             expect: BTreeMap::new(),
         }
@@ -247,6 +254,11 @@ impl Scenario {
             .with_context(|| format!("{} is not a scenario; see docs/reference/lab.md", path.display()))
     }
 
+    /// How many processes have a port: the validators, two more for each change, and the followers.
+    pub fn processes(&self) -> u16 {
+        self.validators as u16 + 2 * self.committee_changes + self.followers
+    }
+
     /// The load, step by step.
     pub fn steps(&self) -> Vec<Step> {
         match self.load.as_slice() {
@@ -275,6 +287,8 @@ impl Scenario {
         ensure!(PROTOCOLS.contains(&self.protocol), "protocol must be from 1 to {PROTOCOL}");
         let most = MAX_VALIDATORS as u64;
         ensure!((1..=most).contains(&self.validators), "validators must be from 1 to {most}");
+        let keys = self.validators + 2 * u64::from(self.committee_changes);
+        ensure!(keys <= most, "the validators, and two more for each change, must be at most {most}");
         ensure!(u64::from(self.followers) <= self.validators, "followers must be no more than validators");
         ensure!(self.clients.is_none_or(|n| (1..=most).contains(&n)), "clients must be from 1 to {most}");
         ensure!((2..=1_000_000_000).contains(&self.accounts), "accounts must be from 2 to a billion");
@@ -290,6 +304,10 @@ impl Scenario {
         ensure!(self.steps().iter().all(sound), "load needs a rate from 0 to a million, and some seconds");
         let times = [self.load_seconds(), self.drain_seconds];
         ensure!(times.iter().all(|s| (0.0..=86_400.0).contains(s)), "load and drain last a day at most");
+        ensure!(
+            self.boundary_faults.len() <= self.committee_changes.into(),
+            "boundary_faults has more lists than there are changes"
+        );
         let timely = |fault: &Timed<Who>| (0.0..=self.load_seconds()).contains(&fault.at_s);
         ensure!(self.faults.iter().all(timely), "every fault's at_s must fall within the load");
         Ok(())
@@ -344,6 +362,9 @@ pub struct Flags {
     /// How many of the latest blocks each validator keeps whole [default: 216000]
     #[arg(long, value_name = "N")]
     pub retain_blocks: Option<u64>,
+    /// How often the committee changes. The replay window is shortened until the changes fit [default: 0]
+    #[arg(long, value_name = "N")]
+    pub committee_changes: Option<u16>,
 }
 
 impl Flags {
@@ -354,7 +375,7 @@ impl Flags {
             file.load.is_empty() || (self.rate.is_none() && self.seconds.is_none()),
             "this scenario has [[load]] steps; change those instead of --rate and --seconds"
         );
-        let scenario = Scenario {
+        let mut scenario = Scenario {
             profile: self.profile.as_deref().map(read_toml).transpose()?.unwrap_or(file.profile),
             validators: self.validators.unwrap_or(file.validators),
             followers: self.followers.unwrap_or(file.followers),
@@ -369,8 +390,13 @@ impl Flags {
             block_transfers: self.block_transfers.unwrap_or(file.block_transfers),
             slot_ms: self.slot_ms.unwrap_or(file.slot_ms),
             retain_blocks: self.retain_blocks.unwrap_or(file.retain_blocks),
+            committee_changes: self.committee_changes.unwrap_or(file.committee_changes),
             ..file
         };
+        if scenario.committee_changes > 0 {
+            scenario.replay_window = fitting_replay_window(&scenario)?;
+            scenario.expiry_blocks = scenario.expiry_blocks.min(scenario.replay_window.saturating_sub(1));
+        }
         scenario.check()?;
         Ok(scenario)
     }

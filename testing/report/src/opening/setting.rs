@@ -19,9 +19,13 @@ const MAX_SHOWN: usize = 8;
 pub(super) fn what_ran(plan: &Plan, machines: &Value) -> String {
     let (scenario, profile) = (&plan.scenario, &plan.scenario.profile);
     let validators = match scenario.followers {
-        0 => counted(plan.roles.len(), "validator"),
+        0 => counted(plan.founders().len(), "validator"),
         count => {
-            format!("{} and {}", counted(plan.roles.len(), "validator"), counted(count.into(), "follower"))
+            format!(
+                "{} and {}",
+                counted(plan.founders().len(), "validator"),
+                counted(count.into(), "follower")
+            )
         }
     };
     let cluster = match Machines::deserialize(machines) {

@@ -37,6 +37,7 @@ pub enum Happening {
     Stream { validator: ValidatorId, from_height: Height, heights: Vec<Height>, hashes: Vec<Hash> },
     Archived { sent_us: Micros, validator: ValidatorId, height: Height, transfers: Option<u32> },
     Fault(Fault),
+    Join { validator: ValidatorId },
     Exit { validator: ValidatorId, status: String },
     Watch { validator: ValidatorId },
     Event { validator: ValidatorId, event: Value },

@@ -1,5 +1,6 @@
 //! One host's validators, each a child process, and the faults that strike them.
 
+mod boundaries;
 mod child;
 mod disk;
 mod nat;
@@ -28,9 +29,11 @@ use tidewater_scenario::plan::{GENESIS_FILE, Plan, anchors_of};
 use tidewater_scenario::{files, seed};
 use tidewater_store::Owner;
 
+use self::boundaries::{Boundaries, Due};
 pub use self::child::run_validator;
 use self::operator::Operator;
 use self::usage::Sampler;
+use crate::run::last_lines;
 
 /// Dropping it kills the processes, and removes their anchors. The processes also die with the thread that started them.
 pub struct Cluster {
@@ -41,12 +44,16 @@ pub struct Cluster {
     inside: PathBuf,
     sampler: Sampler,
     operator: Operator,
+    boundaries: Boundaries,
     log: Log,
 }
 
 struct Member {
     data: PathBuf,
     process: Option<Child>,
+    /// The `init` of new keys, which waits for the change that brings them.
+    joining: Option<Child>,
+    has_left: bool,
     paused: bool,
     starts: usize,
 }
@@ -58,19 +65,23 @@ impl Cluster {
         files::create_dir(&inside)?;
         let member = |id| {
             let data = Config::load(plan.config_path(id))?.data_dir;
-            Ok((id, Member { data, process: None, paused: false, starts: 0 }))
+            Ok((id, Member { data, process: None, joining: None, has_left: false, paused: false, starts: 0 }))
         };
         let mut members: BTreeMap<_, _> =
             plan.validators_on(host).into_iter().map(member).collect::<Result<_>>()?;
         for id in plan.followers() {
             let data = members[&0].data.with_file_name(id.to_string());
-            members.insert(id, Member { data, process: None, paused: false, starts: 0 });
+            members.insert(
+                id,
+                Member { data, process: None, joining: None, has_left: false, paused: false, starts: 0 },
+            );
         }
         Ok(Self {
             members,
             conditions: Vec::new(),
             sampler: Sampler::start(plan.clone(), &inside, address)?,
             operator: Operator::start(plan.clone())?,
+            boundaries: Boundaries::watch(plan.clone(), host)?,
             log: Log::open(out, &host_log(address))?,
             inside,
             plan,
@@ -82,11 +93,53 @@ impl Cluster {
         // A lab that was killed may have left some behind.
         self.remove_anchors(&self.ids())?;
         let chain = self.plan.chain()?;
-        let validators = self.members.par_iter().filter(|(id, _)| self.plan.ids().contains(id));
+        let validators = self.members.par_iter().filter(|(id, _)| self.plan.founders().contains(id));
         validators.try_for_each(|(&validator, Member { data, .. })| {
             tidewater_store::init_as(Some(&Owner::new(validator, anchors_of(data))), data, &chain)
         })?;
-        self.ids().into_iter().try_for_each(|id| self.start(id))
+        let newcomers = self.plan.founders().end..self.plan.ids().end;
+        self.ids()
+            .into_iter()
+            .try_for_each(|id| if newcomers.contains(&id) { self.join(id) } else { self.start(id) })
+    }
+
+    /// Gives the command that a newcomer's operator gives first. [`Self::follow_changes`] starts the validator when it has ended.
+    fn join(&mut self, id: ValidatorId) -> Result<()> {
+        let output = files::append(&output_path(&self.inside, id))?;
+        let mut command = Command::new(shipped_program()?);
+        command.arg("init").arg("--config").arg(self.plan.config_path(id));
+        self.member(id).joining =
+            Some(command.stdout(output.try_clone()?).stderr(output).process_group(0).spawn()?);
+        Ok(())
+    }
+
+    /// Starts the newcomers who are ready, switches off the leavers who are released, and inflicts the faults of boundaries.
+    pub(crate) fn follow_changes(&mut self) -> Result<()> {
+        while let Some(due) = self.boundaries.next() {
+            match due {
+                Due::Fault(fault) => self.inflict(&fault)?,
+                Due::Released(id) => {
+                    eprintln!("validator {id} is released, so it is switched off and its data is deleted");
+                    self.end(&[id])?;
+                    self.member(id).has_left = true;
+                    files::remove(&self.members[&id].data)?;
+                }
+            }
+        }
+        for validator in self.plan.founders().end..self.plan.ids().end {
+            let joining = self.members.get_mut(&validator).and_then(|member| member.joining.as_mut());
+            if let Some(status) = joining.map(Child::try_wait).transpose()?.flatten() {
+                self.member(validator).joining = None;
+                ensure!(
+                    status.success(),
+                    "a newcomer's `init` failed: {}",
+                    last_lines(&output_path(&self.inside, validator))
+                );
+                self.log.note(Happening::Join { validator });
+                self.start(validator)?;
+            }
+        }
+        Ok(())
     }
 
     /// The plan that it is part of.
@@ -241,7 +294,8 @@ impl Cluster {
         self.set_paused(running, false)
     }
 
-    fn restart(&mut self, validators: Vec<ValidatorId>, disk: Disk, reboot: bool) -> Result<()> {
+    fn restart(&mut self, mut validators: Vec<ValidatorId>, disk: Disk, reboot: bool) -> Result<()> {
+        validators.retain(|id| self.members[id].joining.is_none() && !self.members[id].has_left);
         self.kill(validators.clone())?;
         if reboot {
             self.remove_anchors(&validators)?;
@@ -271,6 +325,9 @@ impl Cluster {
 
 impl Drop for Cluster {
     fn drop(&mut self) {
+        self.members
+            .values_mut()
+            .for_each(|member| member.process = member.process.take().or(member.joining.take()));
         let _ = self.end(&self.ids());
         let _ = self.remove_anchors(&self.ids());
     }

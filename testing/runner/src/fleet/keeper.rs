@@ -81,10 +81,11 @@ impl Keeper {
     fn make(&mut self, run: &Run) -> Result<()> {
         let (fleet, number) = (self.fleet.clone(), self.finished);
         let step_us = STEP_PATIENCE * fleet.patience_us;
+        let approving_us = if run.plan.changes.is_empty() { 0 } else { BULK_PATIENCE * fleet.patience_us };
         for (step, what) in [(Step::Prepare, "prepared"), (Step::Launch, "voting")] {
             let began_us = now_us();
             self.call(number, step);
-            self.insist(run, what, |_| true, began_us + step_us)?;
+            self.insist(run, what, |_| true, began_us + step_us + approving_us)?;
             println!("{}: all {what} after {:.1} s", run.name, to_seconds(now_us() - began_us));
         }
         let (scenario, outside) = (&run.plan.scenario, run.plan.faults.iter().find(|timed| timed.outside));

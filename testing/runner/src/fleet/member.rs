@@ -134,12 +134,20 @@ impl<'a> Member<'a> {
         let mut cluster = Cluster::new(run.plan.clone(), self.fleet.me, &run.record)?;
         cluster.launch()?;
         let (api, mut waiting) = (Api::new(run.plan.clone())?, cluster.ids());
+        waiting.retain(|id| run.plan.founders().contains(id));
+        let mut approving =
+            self.load.take().map(|load| thread::spawn(|| load.approve_first_change().map(|()| load)));
         tend(&mut cluster, None, |died| {
             if let Some(log) = died {
                 bail!("a validator could not start: {}", last_lines(log));
             }
-            if waiting.is_empty() {
+            if let Some(approved) = approving.take_if(|approving| approving.is_finished()) {
+                self.load = Some(outcome(approved)?);
+            }
+            if waiting.is_empty() && approving.is_none() {
                 self.report_done(stage);
+            } else if waiting.is_empty() {
+                self.remark("the operators are approving the first change");
             } else {
                 self.remark(format!("validators {waiting:?} are not voting on a chain that moves"));
                 thread::sleep(STATUS_INTERVAL);

@@ -155,7 +155,7 @@ impl Run {
         let by_liars = |flood: &Flood| *flood == Flood::Validator || flood.is_junk();
         ensure!(scenario.floods.iter().all(by_liars), "only liars can flood on several hosts");
         let hosts = Host::parse_list(list, &scenario.profile)?;
-        let last = options.port.checked_add(scenario.validators as u16).context("--port is too high")?;
+        let last = options.port.checked_add(scenario.processes()).context("--port is too high")?;
         let work = options.work.join(&name);
         Ok(Self {
             plan: Arc::new(Plan::new(

@@ -38,7 +38,9 @@ pub(super) async fn audit(context: &Arc<Context>, out: &Path) -> Result<()> {
     for &validator in &audited {
         let paths = addresses(context, &mut rng).into_iter().map(|address| format!("/v1/accounts/{address}"));
         questions.extend(
-            paths.chain(["/v1/evidence", "/v1/status"].map(String::from)).map(|path| (validator, path)),
+            paths
+                .chain(["/v1/evidence", "/v1/epochs", "/v1/status"].map(String::from))
+                .map(|path| (validator, path)),
         );
     }
     ask_all(context, questions).await;
@@ -89,7 +91,8 @@ async fn audit_old_receipts(context: &Context, audited: &[ValidatorId], rng: &mu
 /// The honest validators to audit, and those of them that were restarted.
 async fn running(context: &Context, rng: &mut impl Rng) -> (Vec<ValidatorId>, Vec<ValidatorId>) {
     let (plan, restarted) = (&context.plan, context.restarted.lock().clone());
-    let mut honest: Vec<_> = plan.nodes().filter(|id| plan.is_honest(*id)).collect();
+    let mut honest: Vec<_> =
+        plan.nodes().filter(|id| plan.is_honest(*id) && context.is_in_office(*id)).collect();
     honest.shuffle(rng);
     let most = if plan.scenario.audit_all { honest.len() } else { MAX_AUDITED };
     let (back, steady): (Vec<_>, Vec<_>) = honest.into_iter().partition(|id| restarted.contains(id));

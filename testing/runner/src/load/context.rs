@@ -9,6 +9,7 @@ use parking_lot::Mutex;
 use rand::Rng;
 use rand::seq::IndexedRandom;
 use serde_json::Value;
+use tidewater_api::EpochsPage;
 use tidewater_chain::{Chain, Height, Transfer, ValidatorId};
 use tidewater_report::record::{Happening, Log, Purpose, Request};
 use tidewater_scenario::clock::{Micros, now_us};
@@ -81,6 +82,27 @@ impl Context {
         let (status, body) = self.exchange(purpose, validator, path, None).await;
         self.slot.fetch_max(body["finalized_slot"].as_u64().unwrap_or(0), Ordering::Relaxed);
         (status, body)
+    }
+
+    /// Fetches the changes that `validator` knows of and we do not, as a client does that meets a proof of a later epoch.
+    pub(super) async fn learn_epochs(&self, validator: ValidatorId) {
+        loop {
+            let known = self.chain.epochs().count();
+            let (_, body) = self.ask(Purpose::Sample, validator, format!("/v1/epochs?from={known}")).await;
+            let Ok(EpochsPage { proofs, more }) = serde_json::from_value(body) else { return };
+            if let Err(why) = proofs.into_iter().try_for_each(|proof| self.chain.extend(proof).map(drop)) {
+                return self.complain(validator, &format!("a change that does not verify: {why}"));
+            }
+            if !more || self.chain.epochs().count() == known {
+                return;
+            }
+        }
+    }
+
+    /// Whether a validator is in the committee of the latest block that was heard of. A follower counts as one that is.
+    pub(super) fn is_in_office(&self, id: ValidatorId) -> bool {
+        let epoch = self.chain.epoch_at_height(self.height.load(Ordering::Relaxed) + 1);
+        epoch.committee.contains(id) || self.plan.followers().contains(&id)
     }
 
     /// Submits a probe, and records the answer.

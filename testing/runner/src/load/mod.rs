@@ -8,6 +8,7 @@ mod audit;
 mod context;
 mod merchant;
 mod observe;
+mod operators;
 mod probe;
 mod receipts;
 mod routes;
@@ -24,6 +25,7 @@ use std::{mem, thread};
 use anyhow::{Context as _, Result, anyhow};
 use parking_lot::Mutex;
 use tidewater_report::record::{EntryFile, Happening, Log, client_path, load_log};
+use tidewater_scenario::Scenario;
 use tidewater_scenario::clock::{MS, Micros, SECOND, from_seconds, now_us, until};
 use tidewater_scenario::fault::Fault;
 use tidewater_scenario::plan::Plan;
@@ -72,11 +74,34 @@ impl Load {
         Ok(Self { plan, host, out: out.to_owned(), merchants, population })
     }
 
+    /// Has the operators approve the first change of committee once the chain runs, if this host plays them. Among many
+    /// that takes long, and would hold up the load.
+    pub(crate) fn approve_first_change(&self) -> Result<()> {
+        let plan = &self.plan;
+        if plan.changes.is_empty() || plan.hosts.iter().position(|host| host.load) != Some(self.host) {
+            return Ok(());
+        }
+        let api = Api::new(plan.clone())?;
+        runtime("operators", 1, || {})?.block_on(async {
+            for validator in plan.advisers(0).into_iter().cycle() {
+                if api.status(validator).await.is_some_and(|status| status.serving && status.height > 0) {
+                    break;
+                }
+                tokio::time::sleep(RECORD_INTERVAL).await;
+            }
+            operators::Office::new(plan, 0).gather_approvals().await
+        })
+    }
+
     /// Offers the load from `start_us`, waits for the answers, and audits.
     pub(crate) fn offer(self, start_us: Micros) -> Result<()> {
         let Self { plan, host, out, merchants, population } = self;
         let load_hosts: Vec<_> = (0..plan.hosts.len()).filter(|place| plan.hosts[*place].load).collect();
-        let restarts = plan.faults.iter().filter(|timed| matches!(timed.fault, Fault::Restart { .. }));
+        let restarts = plan
+            .faults
+            .iter()
+            .chain(plan.changes.iter().flat_map(|change| &change.faults))
+            .filter(|timed| matches!(timed.fault, Fault::Restart { .. }));
         let context = Arc::new(Context {
             chain: plan.chain()?,
             api: Api::new(plan.clone())?,
@@ -144,6 +169,7 @@ fn observers(context: &Arc<Context>) -> JoinSet<()> {
     if context.load_hosts.first() == Some(&context.host) {
         tasks.spawn(observe::follow_planned(context.clone()));
         tasks.spawn(observe::stream_blocks(context.clone()));
+        tasks.spawn(operators::change_committee(context.clone()));
         tasks.spawn(probe::probe(context.clone()));
         if plan.scenario.read_archive {
             tasks.spawn(archived::read(context.clone()));
@@ -201,11 +227,15 @@ fn sign(context: &Context, merchants: &[&(usize, SharedMerchant)]) {
     go_first();
     let schedule = |(number, _): &&(usize, _)| Schedule::new(&context.plan, *number, context.start_us);
     let mut schedules: Vec<_> = merchants.iter().map(schedule).collect();
+    // Waiting to be sent must not use up much of a short life.
+    let Scenario { expiry_blocks, slot_ms, committee_changes, .. } = context.plan.scenario;
+    let life_us = expiry_blocks * Micros::from(slot_ms) * MS;
+    let ahead_us = if committee_changes > 0 { SIGN_AHEAD_US.min(life_us / 12) } else { SIGN_AHEAD_US };
     let mut horizon_us = context.start_us;
     while horizon_us <= context.end_us {
         horizon_us += SIGN_STEP_US;
-        thread::sleep(until(horizon_us - SIGN_AHEAD_US));
-        let expires = context.height.load(Ordering::Relaxed) + context.plan.scenario.expiry_blocks;
+        thread::sleep(until(horizon_us - ahead_us));
+        let expires = context.height.load(Ordering::Relaxed) + expiry_blocks;
         for (schedule, (_, merchant)) in schedules.iter_mut().zip(merchants) {
             let batch = schedule.sign_until(horizon_us, &context.population, expires);
             merchant.lock().upcoming.extend(batch);

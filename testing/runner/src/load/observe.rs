@@ -44,11 +44,17 @@ pub(super) fn watched(plan: &Plan) -> Vec<ValidatorId> {
         |id: &ValidatorId| plan.faults.iter().filter(|timed| timed.fault.victims().contains(id)).count();
     let mut honest: Vec<_> = plan.ids().filter(|id| plan.is_honest(*id)).collect();
     honest.shuffle(&mut seed::rng(plan.scenario.seed, "watched", 0));
-    honest.sort_by_cached_key(struck);
+    honest.sort_by_cached_key(|id| (!plan.is_permanent(*id), struck(id)));
     let first_in = |region| honest.iter().copied().find(|id| plan.role(*id).region == region);
     let mut watched: Vec<_> = (0..plan.scenario.profile.regions.len()).filter_map(first_in).collect();
     honest.retain(|id| !watched.contains(id));
     watched.extend(honest.iter().take(MIN_WATCHED.saturating_sub(watched.len())));
+    // Every committee must have one.
+    for epoch in 0..=plan.changes.len() {
+        if watched.iter().all(|id| plan.stake_in(epoch, *id) == 0) {
+            watched.extend(plan.advisers(epoch).first());
+        }
+    }
     watched
 }
 

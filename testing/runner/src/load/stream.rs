@@ -199,7 +199,13 @@ impl Reader {
         match event {
             StreamEvent::Heartbeat { height } => self.height = self.height.max(height),
             StreamEvent::Block { proof } => {
-                let (at_us, verified) = (now_us(), self.context.proofs.verify(&self.context.chain, &proof));
+                let at_us = now_us();
+                if !self.context.chain.knows_epoch_of(proof.descendants.last().unwrap_or(&proof.header).slot)
+                {
+                    let learning = self.context.learn_epochs(self.validator);
+                    tokio::task::block_in_place(|| Handle::current().block_on(learning));
+                }
+                let verified = self.context.proofs.verify(&self.context.chain, &proof);
                 let number = self.merchant.lock().proof(self.route, &proof, at_us);
                 if verified
                     && proof.header.transfers as usize >= self.context.chain.block_limit(proof.header.slot)

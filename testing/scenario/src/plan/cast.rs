@@ -17,7 +17,7 @@ use crate::stake::{self, TOTAL_STAKE};
 pub struct Role {
     /// Where it is.
     pub region: Region,
-    /// Its stake.
+    /// Its stake in the genesis. Keys that a change brings have none there.
     pub stake: Stake,
     /// Its group.
     pub group: Option<String>,
@@ -73,8 +73,16 @@ fn group_roles(profile: &Profile, group: &Group) -> Result<Vec<Role>> {
     Ok(members.into_iter().map(role).collect())
 }
 
+/// Whom a fault strikes that names so much of the stake.
+pub(super) fn victims(roles: &[Role], percent: f64, seed: u64) -> Vec<ValidatorId> {
+    honest_share(roles, percent, seed, "victims")
+}
+
 fn honest_share(roles: &[Role], percent: f64, seed: u64, purpose: &str) -> Vec<ValidatorId> {
-    let honest = (0..).zip(roles).filter(|(_, role)| role.lie.is_none()).map(|(id, role)| (id, role.stake));
+    let honest = (0..)
+        .zip(roles)
+        .filter(|(_, role)| role.lie.is_none() && role.stake > 0)
+        .map(|(id, role)| (id, role.stake));
     let limit = stake::of_percent(percent).min(TOTAL_STAKE);
     stake::closest(honest.collect(), limit, &mut seed::rng(seed, purpose, 0))
 }
@@ -116,6 +124,16 @@ pub(super) fn faults(plan: &Plan) -> Result<Vec<Timed>> {
             .with_context(|| format!("in the fault at {} s", timed.at_s))?;
     }
     Ok(faults)
+}
+
+/// The faults around one boundary, likewise.
+pub(super) fn boundary_faults(plan: &Plan, asked: &[Timed<Who>]) -> Result<Vec<Timed>> {
+    ensure!(plan.is_shaped(), "faults are timed from a boundary only on one machine");
+    ensure!(asked.is_sorted_by_key(|timed| timed.at_s), "list a boundary's faults in order of time");
+    asked
+        .iter()
+        .map(|it| Ok(Timed { at_s: it.at_s, outside: false, fault: resolve(plan, &it.fault)? }))
+        .collect()
 }
 
 fn check_on_real_hosts(plan: &Plan, Timed { outside, fault, .. }: &Timed, later: &[Timed]) -> Result<()> {
@@ -192,7 +210,7 @@ fn select(plan: &Plan, who: &Who) -> Result<Vec<ValidatorId>> {
     };
     let chosen = match who {
         Who::All | Who::Rest => those(&|_| true),
-        Who::Percent(percent) => return Ok(honest_share(roles, *percent, scenario.seed, "victims")),
+        Who::Percent(percent) => return Ok(victims(roles, *percent, scenario.seed)),
         Who::Group(name) => those(&|role| role.group.as_ref() == Some(name)),
         Who::Region(name) => {
             let region = scenario.profile.region(name)?;
@@ -208,6 +226,8 @@ fn select(plan: &Plan, who: &Who) -> Result<Vec<ValidatorId>> {
             addresses.iter().map(on).collect::<Result<Vec<_>>>()?.concat()
         }
         Who::Followers => plan.followers().collect(),
+        Who::Newcomers => (plan.founders().end..plan.ids().end).collect(),
+        Who::Leavers => plan.changes.iter().flat_map(|it| [it.removed, it.replaced[0]]).collect(),
         Who::Ids(ids) => ids.clone(),
     };
     let exist = !chosen.is_empty() && chosen.iter().all(|id| plan.nodes().contains(id));

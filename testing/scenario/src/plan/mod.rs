@@ -4,6 +4,7 @@
 
 pub mod accounts;
 mod cast;
+pub(crate) mod changes;
 mod hosts;
 
 use std::collections::BTreeSet;
@@ -22,6 +23,7 @@ use tidewater_node::{Config, ValidatorKey};
 use tidewater_validator::Tuning;
 
 pub use self::cast::Role;
+pub use self::changes::Change;
 pub use self::hosts::{FreePorts, Host, Merchant};
 use crate::fault::Timed;
 use crate::profile::Region;
@@ -66,6 +68,8 @@ pub struct Plan {
     pub merchants: Vec<Merchant>,
     /// The faults, in order of time.
     pub faults: Vec<Timed>,
+    /// The changes of committee, in order.
+    pub changes: Vec<Change>,
     /// The folder of the plan's files.
     #[serde(skip)]
     pub dir: PathBuf,
@@ -74,14 +78,25 @@ pub struct Plan {
 impl Plan {
     /// Works out `scenario` on `hosts`. Nothing is written yet.
     pub fn new(scenario: Scenario, hosts: Vec<Host>, ports: Vec<u16>, dir: PathBuf) -> Result<Self> {
-        let roles = cast::roles(&scenario)?;
+        let mut roles = cast::roles(&scenario)?;
+        let changes = changes::draw(&scenario, &mut roles)?;
+        ensure!(
+            changes.is_empty() || roles.len() <= ports.len(),
+            "only `run` and `fleet` change the committee"
+        );
         let most = if hosts.len() == 1 { MAX_LOCAL_MERCHANTS } else { u64::MAX };
         let merchants = scenario.clients.unwrap_or(scenario.validators.min(most));
         ensure!(scenario.followers == 0 || hosts.len() == 1, "followers run on one machine only");
         let mut plan = Self {
             placement: hosts::place(&scenario.profile, &hosts, &roles)?,
-            merchants: hosts::merchants(&scenario, &hosts, &roles, merchants)?,
+            merchants: hosts::merchants(
+                &scenario,
+                &hosts,
+                &roles[..scenario.validators as usize],
+                merchants,
+            )?,
             faults: Vec::new(),
+            changes,
             scenario,
             hosts,
             roles,
@@ -90,6 +105,13 @@ impl Plan {
             dir,
         };
         plan.introduce_followers();
+        let newcomers = plan.founders().end..plan.ids().end;
+        for merchant in plan.merchants.iter_mut().filter(|_| plan.scenario.failover) {
+            merchant.validators.extend(newcomers.clone());
+        }
+        for (number, faults) in plan.scenario.boundary_faults.iter().enumerate() {
+            plan.changes[number].faults = cast::boundary_faults(&plan, faults)?;
+        }
         Ok(Self { faults: cast::faults(&plan)?, ..plan })
     }
 
@@ -140,20 +162,26 @@ impl Plan {
                 // With a fixed start, the seed alone says who leads, and every run of a minute has its time leap.
                 start_ms: (protocol > 1).into(),
             },
-            validators: self.ids().into_par_iter().map(|id| self.member(id)).collect(),
+            validators: self
+                .founders()
+                .into_par_iter()
+                .map(|id| Member { stake: self.role(id).stake, entry: self.entry(id) })
+                .collect(),
             accounts,
             settings: Vec::new(),
         })?)
     }
 
-    fn member(&self, id: ValidatorId) -> Member {
+    /// What the genesis or a proposal says of a validator.
+    pub fn entry(&self, id: ValidatorId) -> Entry {
         let keys = self.keys(id);
         let link_key = LinkKey(tidewater_net::link_public_key(&keys.link_secret()));
-        let entry = Entry::new(&keys, self.name(id), self.address_among(&self.genesis_ports, id), link_key);
-        Member { stake: self.role(id).stake, entry }
+        let ports = if self.founders().contains(&id) { &self.genesis_ports } else { &self.ports };
+        Entry::new(&keys, self.name(id), self.address_among(ports, id), link_key)
     }
 
-    fn name(&self, id: ValidatorId) -> String {
+    /// The name in its entry.
+    pub fn name(&self, id: ValidatorId) -> String {
         format!("{}-{id}", self.scenario.profile.regions[self.role(id).region])
     }
 
@@ -180,7 +208,6 @@ impl Plan {
         let has_moved =
             |id: &ValidatorId| self.ports[usize::from(*id)] != self.genesis_ports[usize::from(*id)];
         let data_dir = data.join(id.to_string());
-        let anchors = anchors_of(&data_dir);
         let retain_blocks =
             self.group(id).and_then(|it| it.retain_blocks).unwrap_or(self.scenario.retain_blocks);
         let config = Config {
@@ -191,8 +218,8 @@ impl Plan {
             anchor: None,
             data_dir,
             listen: Some(bind),
-            moved: self.ids().filter(has_moved).map(|id| (self.name(id), self.address(id))).collect(),
-            sources: Vec::new(),
+            moved: self.founders().filter(has_moved).map(|id| (self.name(id), self.address(id))).collect(),
+            sources: self.introducers(id).into_iter().map(|id| self.url(id)).collect(),
             link_versions: None,
             api: bind,
             workers: self.scenario.workers,
@@ -201,10 +228,14 @@ impl Plan {
             api_blocks_mb_per_s: Config::default().api_blocks_mb_per_s,
             tuning: self.tuning(id)?,
         };
-        let key = path.with_extension("key");
-        files::remove(&key)?;
-        ValidatorKey { seed: self.secret(id), anchors }.write(&key)?;
+        self.write_key(id, &path.with_extension("key"), &config.data_dir)?;
         files::write(&path, config.render())
+    }
+
+    /// Writes the key file of a validator that has this data folder.
+    pub fn write_key(&self, id: ValidatorId, path: &Path, data_dir: &Path) -> Result<()> {
+        files::remove(path)?;
+        ValidatorKey { seed: self.secret(id), anchors: anchors_of(data_dir) }.write(path)
     }
 
     /// The chain of the genesis that was written. We made its keys, so their proofs need no check.
@@ -217,7 +248,42 @@ impl Plan {
         self.dir.join(format!("validators/{id}.toml"))
     }
 
-    /// Every validator.
+    /// The validators of the genesis.
+    pub fn founders(&self) -> std::ops::Range<ValidatorId> {
+        0..(self.roles.len() - 2 * self.changes.len()) as ValidatorId
+    }
+
+    /// A validator's stake in an epoch, which is 0 outside its committee.
+    pub fn stake_in(&self, epoch: usize, id: ValidatorId) -> Stake {
+        self.changes
+            .iter()
+            .take(epoch)
+            .next_back()
+            .map_or(self.role(id).stake, |it| it.stakes[usize::from(id)])
+    }
+
+    /// The few honest members of an epoch that operators and newcomers ask, those who stay first.
+    pub fn advisers(&self, epoch: usize) -> Vec<ValidatorId> {
+        let mut members =
+            Vec::from_iter(self.ids().filter(|&id| self.is_honest(id) && self.stake_in(epoch, id) > 0));
+        members.shuffle(&mut seed::rng(self.scenario.seed, "advisers", epoch as u64));
+        members.sort_by_key(|&id| self.stake_in(epoch + 1, id) == 0);
+        members.truncate(SOURCES);
+        members
+    }
+
+    /// Whom a newcomer asks for the change that brings it.
+    fn introducers(&self, id: ValidatorId) -> Vec<ValidatorId> {
+        id.checked_sub(self.founders().end)
+            .map_or_else(Vec::new, |place| self.advisers(usize::from(place / 2)))
+    }
+
+    /// Whether a validator is in every committee.
+    pub fn is_permanent(&self, id: ValidatorId) -> bool {
+        self.founders().contains(&id) && self.stake_in(self.changes.len(), id) > 0
+    }
+
+    /// Every validator: the founders, and then the keys that changes bring.
     pub fn ids(&self) -> std::ops::Range<ValidatorId> {
         0..self.roles.len() as ValidatorId
     }
@@ -236,6 +302,7 @@ impl Plan {
     pub fn sources(&self, follower: ValidatorId) -> Vec<ValidatorId> {
         let mut sources: Vec<_> = self.ids().collect();
         sources.shuffle(&mut seed::rng(self.scenario.seed, "sources", follower.into()));
+        sources.sort_by_key(|id| !self.is_permanent(*id));
         let liar = sources.iter().position(|id| !self.is_honest(*id));
         sources.swap(0, liar.unwrap_or(0));
         sources.truncate(SOURCES);
@@ -277,6 +344,11 @@ impl Plan {
     /// A validator's or a follower's `host:port`.
     pub fn address(&self, id: ValidatorId) -> String {
         self.address_among(&self.ports, id)
+    }
+
+    /// Where its API is.
+    pub fn url(&self, id: ValidatorId) -> String {
+        format!("http://{}", self.address(id))
     }
 
     fn address_among(&self, ports: &[u16], id: ValidatorId) -> String {
