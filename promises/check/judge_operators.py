@@ -48,7 +48,7 @@ def needed_restarts(j: "Judge") -> None:
     r = j.r
     for node, at in ((it, at) for it in r.validators for at, disk in r.restarts[it] if disk == "intact"):
         running = [other for other in r.validators if r.ran(other, at + 1, at + 10 * S)]
-        if node in running and j.g.percent(running) == 60 and not r.liars and not any(a < at + 10 * S and at < b for a, b in r.disturbed):
+        if node in running and r.percent(running, at) == 60 and not r.liars and not any(a < at + 10 * S and at < b for a, b in r.disturbed):
             # A block that was nearly final at the kill does not show that the chain moves.
             took = min(j.final.reaches(j.final.at(at) + 8), r.end) - at
             j.case("D72", took < 10 * S, f"the chain stood for {took / S:.1f} s after validator {node} restarted at {r.clock(at)}", took / S)

@@ -17,6 +17,8 @@ use crate::lie::Lie;
 use crate::plan::changes::fitting_replay_window;
 use crate::profile::Profile;
 
+const MAX_FEE: u64 = 1_000_000;
+
 /// The contents of a file in `scenarios/`. `docs/reference/lab.md` explains each key.
 #[derive(Debug, Clone, Serialize, Deserialize)]
 #[serde(default, deny_unknown_fields)]
@@ -84,6 +86,12 @@ pub struct Scenario {
     pub lie: Option<Lie>,
     /// How often the committee changes during the load.
     pub committee_changes: u16,
+    /// What each transfer pays to the fee account.
+    pub fee: u64,
+    /// How much each change of committee raises the fee by.
+    pub fee_step: u64,
+    /// The number of the load's account that is the issuer, so that what it pays is minted and what it is paid is burnt.
+    pub issuer: Option<u64>,
     /// Who floods the validators.
     pub floods: Vec<Flood>,
     /// The geography. Its `file` key names a profile that the other keys override.
@@ -135,6 +143,9 @@ impl Default for Scenario {
             byzantine_percent: 0.0,
             lie: None,
             committee_changes: 0,
+            fee: 0,
+            fee_step: 0,
+            issuer: None,
             floods: Vec::new(),
             profile: Profile::default(),
             tuning: toml::Table::new(),
@@ -259,6 +270,11 @@ impl Scenario {
         self.validators as u16 + 2 * self.committee_changes + self.followers
     }
 
+    /// The fee in an epoch.
+    pub fn fee_in(&self, epoch: usize) -> u64 {
+        self.fee.saturating_add(self.fee_step.saturating_mul(epoch as u64))
+    }
+
     /// The load, step by step.
     pub fn steps(&self) -> Vec<Step> {
         match self.load.as_slice() {
@@ -308,6 +324,8 @@ impl Scenario {
             self.boundary_faults.len() <= self.committee_changes.into(),
             "boundary_faults has more lists than there are changes"
         );
+        ensure!(self.fee_in(self.committee_changes.into()) <= MAX_FEE, "the load's accounts can afford a fee of {MAX_FEE} at most");
+        ensure!(self.issuer.is_none_or(|number| number < self.accounts - 1), "issuer must be below accounts - 1");
         let timely = |fault: &Timed<Who>| (0.0..=self.load_seconds()).contains(&fault.at_s);
         ensure!(self.faults.iter().all(timely), "every fault's at_s must fall within the load");
         Ok(())
@@ -365,6 +383,9 @@ pub struct Flags {
     /// How often the committee changes. The replay window is shortened until the changes fit [default: 0]
     #[arg(long, value_name = "N")]
     pub committee_changes: Option<u16>,
+    /// The fee for each transfer [default: 0]
+    #[arg(long, value_name = "AMOUNT")]
+    pub fee: Option<u64>,
 }
 
 impl Flags {
@@ -391,6 +412,7 @@ impl Flags {
             slot_ms: self.slot_ms.unwrap_or(file.slot_ms),
             retain_blocks: self.retain_blocks.unwrap_or(file.retain_blocks),
             committee_changes: self.committee_changes.unwrap_or(file.committee_changes),
+            fee: self.fee.unwrap_or(file.fee),
             ..file
         };
         if scenario.committee_changes > 0 {

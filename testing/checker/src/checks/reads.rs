@@ -4,7 +4,7 @@ use rayon::prelude::*;
 
 use super::{Case, parse_hash};
 use crate::format::{Account, Address, BalanceProof, Hash, Proof};
-use crate::record::{Answer, Balance, Progress, Receipt, Request, SlotStatus, Statement};
+use crate::record::{Answer, Balance, Progress, Receipt, Request, SlotStatus, Statement, Totals};
 use crate::report::Rule;
 use crate::witness::Source;
 
@@ -48,7 +48,7 @@ fn check_answer(case: &Case, request: &Request) {
         }
         Answer::Balance(balance) if honest => check_balance(case, request, balance),
         Answer::BalanceProof(address, proof) => check_balance_proof(case, request, *address, proof),
-        Answer::Progress(Progress { supply: Some(supply), height, .. }) if honest => {
+        Answer::Progress(Progress { money: Some(Totals { supply }), height, .. }) if honest => {
             let replayed = case.chain.supplies.get(*height as usize);
             case.findings.require(Rule::Balances, replayed.is_none_or(|it| *it == supply.0), || {
                 format!(

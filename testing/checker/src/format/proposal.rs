@@ -73,7 +73,7 @@ impl Proposal {
     pub(super) fn apply(&self, epoch: &Epoch, hash: Hash, first_height: u64) -> Result<Epoch> {
         ensure!(self.previous.0 == epoch.hash, "WrongEpoch");
         ensure!(!self.changes.is_empty() && self.bytes().len() <= MAX_BYTES, "Size");
-        ensure!(self.expires < 1 << 53, "Expiry");
+        ensure!(self.expires < 1 << 53, "FarExpiry");
         let (old, mut next) = (&epoch.committee.validators, Epoch { hash, first_height, ..epoch.clone() });
         let index_of = |member: u32| {
             old.iter().find(|(_, it)| it.member == member).map(|(index, _)| *index).context("UnknownMember")

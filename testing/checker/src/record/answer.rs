@@ -42,7 +42,12 @@ pub(crate) struct Progress {
     pub finalized_slot: Option<u64>,
     #[serde(default)]
     pub since_final_ms: u64,
-    pub supply: Option<Money>,
+    pub money: Option<Totals>,
+}
+
+#[derive(Deserialize)]
+pub(crate) struct Totals {
+    pub supply: Money,
 }
 
 impl Progress {

@@ -9,7 +9,7 @@ use std::path::{Path, PathBuf};
 use anyhow::{Context, Result, ensure};
 use serde::Deserialize;
 
-pub(crate) use answer::{Answer, Balance, Position, Progress, Receipt, SlotStatus, Statement};
+pub(crate) use answer::{Answer, Balance, Position, Progress, Receipt, SlotStatus, Statement, Totals};
 pub(crate) use binary::{BlockEntry, Entries, LoadEntry, Reply};
 pub(crate) use log::{Action, Disk, Event, Line, Log, Purpose, Request};
 

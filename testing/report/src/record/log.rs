@@ -38,6 +38,7 @@ pub enum Happening {
     Archived { sent_us: Micros, validator: ValidatorId, height: Height, transfers: Option<u32> },
     Fault(Fault),
     Join { validator: ValidatorId },
+    Release { validator: ValidatorId },
     Exit { validator: ValidatorId, status: String },
     Watch { validator: ValidatorId },
     Event { validator: ValidatorId, event: Value },

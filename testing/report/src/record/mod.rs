@@ -53,6 +53,7 @@ pub fn describe(plan: &Plan, dir: &Path) -> Result<()> {
         "seed": plan.scenario.seed,
         "regions": profile.regions,
         "validators": validators.collect::<Vec<_>>(),
+        "committees": Vec::from_iter(plan.changes.iter().map(|change| &change.stakes)),
         "followers": plan.scenario.followers,
         "apis": Vec::from_iter(plan.ids().map(|id| plan.address(id))),
         "loss_percent": profile.loss_percent,

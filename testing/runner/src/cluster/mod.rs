@@ -120,6 +120,7 @@ impl Cluster {
                 Due::Fault(fault) => self.inflict(&fault)?,
                 Due::Released(id) => {
                     eprintln!("validator {id} is released, so it is switched off and its data is deleted");
+                    self.log.note(Happening::Release { validator: id });
                     self.end(&[id])?;
                     self.member(id).has_left = true;
                     files::remove(&self.members[&id].data)?;

@@ -116,7 +116,7 @@ async fn answers(context: &Context, validator: ValidatorId) -> bool {
     false
 }
 
-/// Busy receivers, some senders, and accounts that probes tried to overspend.
+/// Busy receivers, some senders, accounts that probes tried to overspend, the fee account and the issuer.
 fn addresses(context: &Context, rng: &mut impl Rng) -> Vec<Address> {
     let scenario = &context.plan.scenario;
     let probed = accounts::SPARE.min(scenario.load_seconds() as u64 + 1);
@@ -125,7 +125,7 @@ fn addresses(context: &Context, rng: &mut impl Rng) -> Vec<Address> {
         (1, Some(transfer)) => transfer.payment.sender,
         _ => context.population.receiver(rng),
     };
-    (0..BALANCES_PER_VALIDATOR).map(address).collect()
+    (0..BALANCES_PER_VALIDATOR).map(address).chain(accounts::fee_account(scenario)).chain(accounts::issuer(scenario)).collect()
 }
 
 async fn ask_all(context: &Context, questions: Vec<(ValidatorId, String)>) {

@@ -75,15 +75,16 @@ impl<'a> Office<'a> {
         for id in [admitted, new] {
             files::write_json(&self.dir.join(format!("{id}.json")), &plan.entry(id))?;
         }
-        let changes = [
+        let mut changes = vec![
             format!("--admit={admitted}.json={}", stakes[usize::from(admitted)]),
             format!("--replace={}={new}.json", plan.name(old)),
             format!("--stake={}={}", plan.name(raised.0), raised.1),
             format!("--remove={}", plan.name(removed)),
         ];
+        changes.extend((plan.scenario.fee_step > 0).then(|| format!("--fee={}", plan.scenario.fee_in(self.number + 1))));
         files::write(
             &self.dir.join(PROPOSAL_FILE),
-            self.command("propose", &changes.each_ref().map(String::as_str)).await?,
+            self.command("propose", &Vec::from_iter(changes.iter().map(String::as_str))).await?,
         )?;
         let is_member = |id: &ValidatorId| plan.stake_in(self.number, *id) + stakes[usize::from(*id)] > 0;
         let approvers = BTreeSet::from_iter(plan.ids().filter(|id| is_member(id) && plan.is_honest(*id)));
@@ -110,6 +111,8 @@ impl<'a> Office<'a> {
     async fn command(&self, name: &str, arguments: &[&str]) -> Result<Vec<u8>> {
         let urls = Vec::from_iter(self.plan.advisers(self.number).into_iter().map(|id| self.plan.url(id)));
         let mut command = Command::new(shipped_program()?);
+        // Runs with one seed share a chain id, so none may remember the epochs of another.
+        command.env("XDG_STATE_HOME", std::path::absolute(&self.dir)?);
         command.arg(name).args(arguments).args(["--genesis", GENESIS_FILE, "--api", &urls.join(",")]);
         let child = command
             .current_dir(&self.dir)

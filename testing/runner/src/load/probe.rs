@@ -60,7 +60,7 @@ fn round_of_probes(context: &Context, round: u64, rng: &mut impl Rng) -> Vec<(Pu
     if round < accounts::SPARE {
         probes.extend(
             [(); 2].map(|()| {
-                (Purpose::Overspend, pay(scenario.accounts + round, None, accounts::BALANCE / 3 * 2))
+                (Purpose::Overspend, pay(scenario.accounts + round, None, accounts::balance(scenario) / 3 * 2))
             }),
         );
     }

@@ -24,6 +24,7 @@ pub(crate) struct Population {
     receivers: Zipf<f64>,
     /// What it takes to open an account, if every transfer is to open one.
     opening: Option<u64>,
+    issuer: Option<Address>,
 }
 
 impl Population {
@@ -39,6 +40,7 @@ impl Population {
             addresses,
             senders: Zipf::new(count as f64, profile.sender_zipf)?,
             receivers: Zipf::new(count as f64, profile.receiver_zipf)?,
+            issuer: accounts::issuer(&plan.scenario),
             opening: plan.scenario.new_receivers.then(|| accounts::least_balance(&plan.scenario)),
         })
     }
@@ -64,6 +66,9 @@ impl Population {
             reference: Reference(rng.random()),
             expires,
         };
+        if payment.sender == payment.receiver && self.issuer == Some(payment.sender) {
+            return self.payment(expires, rng);
+        }
         (payment, signer::secret(&accounts::secret(self.seed, sender as u64)))
     }
 

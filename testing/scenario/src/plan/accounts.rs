@@ -5,7 +5,7 @@ use std::path::Path;
 
 use anyhow::{Context, Result};
 use rayon::prelude::*;
-use tidewater_chain::{AccountKey, Accounts, Address, Allocation};
+use tidewater_chain::{AccountKey, Accounts, Address, Allocation, Issuer, Parameter};
 
 use crate::scenario::Scenario;
 use crate::{files, seed};
@@ -13,7 +13,7 @@ use crate::{files, seed};
 /// The least balance of a chain whose load opens no accounts.
 const LEAST_BALANCE: u64 = 1_000_000_000;
 
-/// What every account holds at genesis: the least, and more above it than the busiest sender can spend.
+/// What every account holds at genesis, fees aside: the least, and more above it than the busiest sender can spend.
 pub const BALANCE: u64 = LEAST_BALANCE + 10_000_000_000;
 
 /// How many accounts beyond the load's are kept for probes that overspend.
@@ -26,6 +26,32 @@ pub const ATTACKERS: u64 = 20_000;
 /// needs it smaller: each sender can then open a hundred.
 pub fn least_balance(scenario: &Scenario) -> u64 {
     if scenario.new_receivers { LEAST_BALANCE / 10 } else { LEAST_BALANCE }
+}
+
+/// What every account holds at genesis, with enough for the fees of the whole load.
+pub fn balance(scenario: &Scenario) -> u64 {
+    BALANCE + max_fee(scenario) * scenario.transfers() as u64
+}
+
+fn max_fee(scenario: &Scenario) -> u64 {
+    scenario.fee_in(scenario.committee_changes.into())
+}
+
+/// Where the fees go, if there are ever any. It opens with nothing, and is paid nothing else.
+pub fn fee_account(scenario: &Scenario) -> Option<Address> {
+    (max_fee(scenario) > 0).then(|| AccountKey::from_seed(&seed::secret(scenario.seed, "fees", 0)).address())
+}
+
+/// The issuer, if there is one.
+pub fn issuer(scenario: &Scenario) -> Option<Address> {
+    scenario.issuer.map(|number| key(scenario.seed, number).address())
+}
+
+/// What the genesis says of money.
+pub(super) fn settings(scenario: &Scenario) -> Vec<Parameter> {
+    let fees = fee_account(scenario).map(|it| [Parameter::Fee(scenario.fee), Parameter::FeeAccount(it), Parameter::MaxFee(max_fee(scenario))]);
+    let issuance = issuer(scenario).map(|address| [Parameter::Issuer(Issuer { address, consent: None }), Parameter::MaxSupply(u64::MAX), Parameter::MaxAccounts(1 << 30)]);
+    fees.into_iter().chain(issuance).flatten().collect()
 }
 
 /// The key of a flood's account. Those numbered from [`ATTACKERS`] on hold nothing at genesis.
@@ -49,7 +75,7 @@ pub(super) fn write(path: &Path, scenario: &Scenario) -> Result<Accounts> {
     let keys = (0..scenario.accounts + SPARE).into_par_iter().map(|number| key(scenario.seed, number));
     let keys = keys.chain((0..attackers).into_par_iter().map(|number| attacker_key(scenario.seed, number)));
     let allocations: Vec<_> =
-        keys.map(|key| Allocation { address: key.address(), balance: BALANCE }).collect();
+        keys.map(|key| Allocation { address: key.address(), balance: balance(scenario) }).collect();
     let mut bytes = Vec::with_capacity(allocations.len() * Allocation::BYTES);
     allocations.iter().try_for_each(|allocation| borsh::to_writer(&mut bytes, allocation))?;
     files::write(path, bytes)?;

@@ -259,7 +259,7 @@ impl Plan {
             .iter()
             .take(epoch)
             .next_back()
-            .map_or(self.role(id).stake, |it| it.stakes[usize::from(id)])
+            .map_or(self.role(id).stake, |it| it.stakes.get(usize::from(id)).copied().unwrap_or(0))
     }
 
     /// The few honest members of an epoch that operators and newcomers ask, those who stay first.

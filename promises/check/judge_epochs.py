@@ -1,0 +1,58 @@
+"""The judge's rules for changes of committee, fees and issuance: D91 to D95, and D99 to D101."""
+
+from typing import TYPE_CHECKING, Any
+
+from epochs import epoch_of
+from record import NEVER, S
+
+if TYPE_CHECKING:
+    from judge import Judge
+
+
+def decide(j: "Judge") -> None:
+    if j.r.run.get("committees"):
+        as_approved(j)
+        newcomers_and_leavers(j)
+    if j.g.settings:
+        money(j)
+
+
+def as_approved(j: "Judge") -> None:
+    r = j.r
+    wanted = [{index: stake for index, stake in enumerate(stakes) if stake} for stakes in r.run["committees"]]
+    made = [epoch.stakes() for epoch in r.epochs[1:]]
+    j.case("D91", made == wanted[: len(made)], f"the committees are {made}, and the operators approved {wanted}")
+    j.case("D92", epoch_of(j.slots[-1]) >= len(wanted), f"only {epoch_of(j.slots[-1])} of {len(wanted)} changes took effect")
+    for height, slot in enumerate(j.slots):
+        j.case("D91", r.epoch_at_height(height) == epoch_of(slot), f"block {height} is in epoch {epoch_of(slot)}")
+    changes: dict[int, Any] = {}
+    for q in (q for q in j.requests if q["status"] == 200):
+        node, at, body = q["validator"], q["at_us"], q["body"]
+        if q["path"].startswith("/v1/epochs"):
+            for change in (proof["change"] for proof in body["proofs"]):
+                j.answer("D91", node, at, changes.setdefault(change["epoch"], change) == change, f"a rival change to epoch {change['epoch']}")
+        elif q["path"] == "/v1/status":
+            j.answer("D91", node, at, body["epoch"] == r.epoch_at_height(body["height"]), f"epoch {body['epoch']} at height {body['height']}")
+
+
+def newcomers_and_leavers(j: "Judge") -> None:
+    r = j.r
+    for old, new, began in zip(r.epochs, r.epochs[1:], r.boundaries, strict=False):
+        for node in new.stakes().keys() - old.stakes().keys():
+            ready = (q["at_us"] for q in j.statuses[node] if q["at_us"] > began and q["body"]["phase"] == "voting" and q["body"]["serving"])
+            if r.ran(node, began + 1, began + 3 * S) and not r.restarts[node] and r.calm(began - 3 * S, began + 3 * S) == 6:
+                took = (next(ready, r.end) - began) / S
+                j.case("D93", took <= 2, f"newcomer {node} did not vote and serve until {took:.1f} s after {r.clock(began)}", took)
+        for node in old.stakes().keys() - new.stakes().keys():
+            # The lab switches it off as soon as it says so, which the side client may miss.
+            took = r.calm(began, next((line["at_us"] for line in r.lines["release"] if line["validator"] == node), NEVER), also=r.stopped[node])
+            j.case("D95", took < 30, f"leaver {node} was not released for {took:.1f} s of calm after {r.clock(began)}", took)
+
+
+def money(j: "Judge") -> None:
+    reported = j.r.report["fees_paid"]
+    j.case("D99", reported == j.fees_paid > 0, f"the lab reports fees of {reported}, and the replay has {j.fees_paid}")
+    for node, polls in j.statuses.items():
+        for q in (q for q in polls if q["body"]["height"] <= j.tip and q["body"]["serving"]):
+            height, supply = q["body"]["height"], int(q["body"]["money"]["supply"])
+            j.answer("D101", node, q["at_us"], supply == j.supplies[height], f"a supply of {supply} at height {height}, and not {j.supplies[height]}")
