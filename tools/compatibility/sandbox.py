@@ -63,7 +63,7 @@ class Sandbox:
     def __init__(self, program: Path, folder: Path) -> None:
         self.folder = folder
         self.env = {name: value for name, value in os.environ.items() if not name.startswith("TIDEWATER")}
-        self.env |= {"PATH": f"{program.parent}:{os.environ['PATH']}", "no_proxy": "*"}
+        self.env |= {"PATH": f"{program.parent}:{os.environ['PATH']}", "no_proxy": "*", "XDG_STATE_HOME": str(folder)}
         self.running: dict[str, subprocess.Popen[bytes]] = {}
 
     def attempt(self, command: str) -> "subprocess.CompletedProcess[str]":

@@ -324,8 +324,14 @@ impl Scenario {
             self.boundary_faults.len() <= self.committee_changes.into(),
             "boundary_faults has more lists than there are changes"
         );
-        ensure!(self.fee_in(self.committee_changes.into()) <= MAX_FEE, "the load's accounts can afford a fee of {MAX_FEE} at most");
-        ensure!(self.issuer.is_none_or(|number| number < self.accounts - 1), "issuer must be below accounts - 1");
+        ensure!(
+            self.fee_in(self.committee_changes.into()) <= MAX_FEE,
+            "the load's accounts can afford a fee of {MAX_FEE} at most"
+        );
+        ensure!(
+            self.issuer.is_none_or(|number| number < self.accounts - 1),
+            "issuer must be below accounts - 1"
+        );
         let timely = |fault: &Timed<Who>| (0.0..=self.load_seconds()).contains(&fault.at_s);
         ensure!(self.faults.iter().all(timely), "every fault's at_s must fall within the load");
         Ok(())

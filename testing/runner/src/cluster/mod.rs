@@ -106,8 +106,14 @@ impl Cluster {
     /// Gives the command that a newcomer's operator gives first. [`Self::follow_changes`] starts the validator when it has ended.
     fn join(&mut self, id: ValidatorId) -> Result<()> {
         let output = files::append(&output_path(&self.inside, id))?;
-        let mut command = Command::new(shipped_program()?);
-        command.arg("init").arg("--config").arg(self.plan.config_path(id));
+        // It would otherwise outlive a lab that is killed.
+        let mut command = Command::new("setpriv");
+        command
+            .arg("--pdeathsig=KILL")
+            .arg(shipped_program()?)
+            .arg("init")
+            .arg("--config")
+            .arg(self.plan.config_path(id));
         self.member(id).joining =
             Some(command.stdout(output.try_clone()?).stderr(output).process_group(0).spawn()?);
         Ok(())

@@ -125,7 +125,11 @@ fn addresses(context: &Context, rng: &mut impl Rng) -> Vec<Address> {
         (1, Some(transfer)) => transfer.payment.sender,
         _ => context.population.receiver(rng),
     };
-    (0..BALANCES_PER_VALIDATOR).map(address).chain(accounts::fee_account(scenario)).chain(accounts::issuer(scenario)).collect()
+    (0..BALANCES_PER_VALIDATOR)
+        .map(address)
+        .chain(accounts::fee_account(scenario))
+        .chain(accounts::issuer(scenario))
+        .collect()
 }
 
 async fn ask_all(context: &Context, questions: Vec<(ValidatorId, String)>) {

@@ -81,12 +81,15 @@ impl<'a> Office<'a> {
             format!("--stake={}={}", plan.name(raised.0), raised.1),
             format!("--remove={}", plan.name(removed)),
         ];
-        changes.extend((plan.scenario.fee_step > 0).then(|| format!("--fee={}", plan.scenario.fee_in(self.number + 1))));
+        changes.extend(
+            (plan.scenario.fee_step > 0).then(|| format!("--fee={}", plan.scenario.fee_in(self.number + 1))),
+        );
         files::write(
             &self.dir.join(PROPOSAL_FILE),
             self.command("propose", &Vec::from_iter(changes.iter().map(String::as_str))).await?,
         )?;
-        let is_member = |id: &ValidatorId| plan.stake_in(self.number, *id) + stakes[usize::from(*id)] > 0;
+        let is_member =
+            |id: &ValidatorId| plan.stake_in(self.number, *id) + plan.stake_in(self.number + 1, *id) > 0;
         let approvers = BTreeSet::from_iter(plan.ids().filter(|id| is_member(id) && plan.is_honest(*id)));
         let (count, at_once) = (approvers.len(), std::thread::available_parallelism()?.get().div_ceil(2));
         stream::iter(approvers).map(Ok).try_for_each_concurrent(at_once, |id| self.approve(id)).await?;

@@ -58,11 +58,9 @@ fn round_of_probes(context: &Context, round: u64, rng: &mut impl Rng) -> Vec<(Pu
     let dust = context.chain.genesis().parameters.least_balance - 1;
     probes.push((Purpose::Dust, pay(payer, Some(empty), dust)));
     if round < accounts::SPARE {
-        probes.extend(
-            [(); 2].map(|()| {
-                (Purpose::Overspend, pay(scenario.accounts + round, None, accounts::balance(scenario) / 3 * 2))
-            }),
-        );
+        probes.extend([(); 2].map(|()| {
+            (Purpose::Overspend, pay(scenario.accounts + round, None, accounts::balance(scenario) / 3 * 2))
+        }));
     }
     probes
 }

@@ -49,8 +49,16 @@ pub fn issuer(scenario: &Scenario) -> Option<Address> {
 
 /// What the genesis says of money.
 pub(super) fn settings(scenario: &Scenario) -> Vec<Parameter> {
-    let fees = fee_account(scenario).map(|it| [Parameter::Fee(scenario.fee), Parameter::FeeAccount(it), Parameter::MaxFee(max_fee(scenario))]);
-    let issuance = issuer(scenario).map(|address| [Parameter::Issuer(Issuer { address, consent: None }), Parameter::MaxSupply(u64::MAX), Parameter::MaxAccounts(1 << 30)]);
+    let fees = fee_account(scenario).map(|it| {
+        [Parameter::Fee(scenario.fee), Parameter::FeeAccount(it), Parameter::MaxFee(max_fee(scenario))]
+    });
+    let issuance = issuer(scenario).map(|address| {
+        [
+            Parameter::Issuer(Issuer { address, consent: None }),
+            Parameter::MaxSupply(u64::MAX),
+            Parameter::MaxAccounts(1 << 30),
+        ]
+    });
     fees.into_iter().chain(issuance).flatten().collect()
 }
 

@@ -168,7 +168,7 @@ impl Plan {
                 .map(|id| Member { stake: self.role(id).stake, entry: self.entry(id) })
                 .collect(),
             accounts,
-            settings: Vec::new(),
+            settings: accounts::settings(&self.scenario),
         })?)
     }
 
