@@ -16,7 +16,16 @@ from pathlib import Path
 
 from check_fixtures import PROGRAM
 from folders import essence
-from sandbox import Sandbox, eventually, fetch, get, isolated, sandbox, wait_for_height, wait_until_healthy
+from sandbox import (
+    Sandbox,
+    eventually,
+    fetch,
+    get,
+    isolated,
+    sandbox,
+    wait_for_height,
+    wait_until_healthy,
+)
 
 STAKES = (30, 30, 30, 10)
 REPLACED, LAGGARD, NEWCOMER, NEW_KEY, FOLLOWER = 2, 3, 4, 5, 6

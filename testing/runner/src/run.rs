@@ -17,7 +17,7 @@ use tidewater_scenario::clock::{Micros, SECOND, from_seconds, now_us};
 use tidewater_scenario::files;
 use tidewater_scenario::plan::{FreePorts, Host, Plan};
 
-use crate::cluster::Cluster;
+use crate::cluster::{Cluster, last_lines};
 use crate::flood;
 use crate::http::{Api, is_back};
 use crate::load::{Load, WARM_UP_US};
@@ -129,12 +129,6 @@ pub(crate) fn tend(
 pub(crate) fn outcome<T>(work: JoinHandle<Result<T>>) -> Result<T> {
     ensure!(work.is_finished(), "interrupted");
     work.join().map_err(|_| anyhow!("a thread of the lab panicked"))?
-}
-
-pub(crate) fn last_lines(log: &Path) -> String {
-    let text = files::read_text(log).unwrap_or_default();
-    let lines: Vec<_> = text.lines().collect();
-    lines[lines.len().saturating_sub(5)..].join("\n")
 }
 
 /// A chain lives with a few links down, so its figures do not show that those who have moved or been upgraded have all of theirs.

@@ -14,10 +14,14 @@ use crate::fault::{Timed, Who};
 use crate::files::read_toml;
 use crate::flood::Flood;
 use crate::lie::Lie;
-use crate::plan::changes::fitting_replay_window;
 use crate::profile::Profile;
 
 const MAX_FEE: u64 = 1_000_000;
+
+/// Of each change's share of the load, this is left for enacting it and for the transfers after its boundary.
+const SLACK_S: f64 = 5.0;
+/// In a shorter one, transfers would expire on their way to a leader.
+const LEAST_REPLAY_WINDOW: u64 = 8;
 
 /// The contents of a file in `scenarios/`. `docs/reference/lab.md` explains each key.
 #[derive(Debug, Clone, Serialize, Deserialize)]
@@ -336,6 +340,32 @@ impl Scenario {
         ensure!(self.faults.iter().all(timely), "every fault's at_s must fall within the load");
         Ok(())
     }
+}
+
+/// The longest replay window, up to the scenario's, with which each change takes effect within its share of the load.
+pub(crate) fn fitting_replay_window(scenario: &Scenario) -> Result<u64> {
+    // The activation delay is four windows, and may begin half a window late.
+    let needed_s = |window: u64| {
+        f64::from(scenario.committee_changes)
+            * (4.6 * window as f64 * f64::from(scenario.slot_ms) / 1e3 / share_led(scenario) + SLACK_S)
+    };
+    let shorter = (LEAST_REPLAY_WINDOW..scenario.replay_window).rev().filter(|window| window % 4 == 0);
+    [scenario.replay_window]
+        .into_iter()
+        .chain(shorter)
+        .find(|window| needed_s(*window) <= scenario.load_seconds())
+        .with_context(|| {
+            format!(
+                "{} changes of committee need a load of {} s",
+                scenario.committee_changes,
+                needed_s(LEAST_REPLAY_WINDOW).ceil()
+            )
+        })
+}
+
+/// The share of the slots that are sure to have a block.
+fn share_led(scenario: &Scenario) -> f64 {
+    (1.0 - (scenario.crash_percent + scenario.byzantine_percent) / 100.0).max(0.6)
 }
 
 /// The flags that describe a run. Each overrides the scenario file.

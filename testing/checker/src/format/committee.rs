@@ -1,11 +1,11 @@
 //! Who validates in an epoch, with what stake and keys, and who leads when.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
 
 use blst::{BLST_ERROR, min_sig};
 
 use super::genesis::Entry;
-use super::{Hash, Hex, hash, message};
+use super::{Hash, Hex, Parameters, hash, message};
 
 const SLOTS_PER_WINDOW: u64 = 4;
 const VOTE_TAG: &[u8] = b"BLS_SIG_BLS12381G1_XMD:SHA-256_SSWU_RO_POP_";
@@ -15,6 +15,18 @@ fn bls_holds(signature: &Hex<96>, message: &[u8], tag: &[u8], key: &min_sig::Pub
     signature.0[0] & 0xe0 == 0
         && min_sig::Signature::deserialize(&signature.0)
             .is_ok_and(|point| point.verify(true, message, tag, &[], key, true) == BLST_ERROR::BLST_SUCCESS)
+}
+
+#[derive(Clone)]
+pub(crate) struct Epoch {
+    pub hash: Hash,
+    pub first_height: u64,
+    pub committee: Committee,
+    pub parameters: Parameters,
+    pub(super) members_ever: u32,
+    pub(super) vote_keys_ever: BTreeSet<Hex<96>>,
+    /// In the order in which they will be given.
+    pub(super) free_indices: VecDeque<usize>,
 }
 
 /// One set of a member's keys.

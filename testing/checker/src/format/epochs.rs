@@ -1,33 +1,19 @@
 //! The chain's epochs: the genesis's, and each one that a proven change begins.
 
-use std::collections::{BTreeSet, VecDeque};
-
 use anyhow::{Context, Result, ensure};
 use rayon::prelude::*;
 use serde::Deserialize;
 
-use super::committee::Validator;
+use super::committee::{Epoch, Validator};
 use super::genesis::{Accounts, Genesis};
 use super::proposal::Approved;
-use super::{Committee, Finality, Hash, Header, Hex, Parameters, Proof, hash, message};
+use super::{Committee, Finality, Hash, Header, Parameters, Proof, hash, message};
 
 pub(crate) const SLOTS_PER_EPOCH: u64 = 10_000_000_000;
 const INDICES: usize = 2_048;
 
 pub(crate) fn epoch_of(slot: u64) -> usize {
     (slot.saturating_sub(1) / SLOTS_PER_EPOCH) as usize
-}
-
-#[derive(Clone)]
-pub(crate) struct Epoch {
-    pub hash: Hash,
-    pub first_height: u64,
-    pub committee: Committee,
-    pub parameters: Parameters,
-    pub(super) members_ever: u32,
-    pub(super) vote_keys_ever: BTreeSet<Hex<96>>,
-    /// In the order in which they will be given.
-    pub(super) free_indices: VecDeque<usize>,
 }
 
 #[derive(Deserialize)]

@@ -6,8 +6,7 @@ use anyhow::{Context, Result, ensure};
 use serde::Deserialize;
 
 use super::certificate::Aggregate;
-use super::committee::Validator;
-use super::epochs::Epoch;
+use super::committee::{Epoch, Validator};
 use super::genesis::{Entry, Member};
 use super::parameters::Setting;
 use super::{Committee, Hash, Hex, hash, list, message};

@@ -33,7 +33,6 @@ use self::boundaries::{Boundaries, Due};
 pub use self::child::run_validator;
 use self::operator::Operator;
 use self::usage::Sampler;
-use crate::run::last_lines;
 
 /// Dropping it kills the processes, and removes their anchors. The processes also die with the thread that started them.
 pub struct Cluster {
@@ -345,6 +344,12 @@ pub(crate) fn shipped_program() -> Result<PathBuf> {
     let path = std::env::current_exe()?.with_file_name("tidewater");
     ensure!(path.exists(), "there is no {}; `cargo build --workspace` makes it", path.display());
     Ok(path)
+}
+
+pub(crate) fn last_lines(log: &Path) -> String {
+    let text = files::read_text(log).unwrap_or_default();
+    let lines: Vec<_> = text.lines().collect();
+    lines[lines.len().saturating_sub(5)..].join("\n")
 }
 
 fn output_path(inside: &Path, id: ValidatorId) -> PathBuf {

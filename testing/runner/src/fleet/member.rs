@@ -14,11 +14,11 @@ use tidewater_scenario::files;
 use super::line::Line;
 use super::talk::{Call, Stage, Step};
 use super::{Fleet, Run};
-use crate::cluster::Cluster;
+use crate::cluster::{Cluster, last_lines};
 use crate::http::{Api, is_back};
 use crate::load::{Load, WARM_UP_US};
 use crate::machine::Meter;
-use crate::run::{last_lines, outcome, tend};
+use crate::run::{outcome, tend};
 
 const LOOK_INTERVAL: Duration = Duration::from_millis(20);
 const STATUS_INTERVAL: Duration = Duration::from_millis(200);

@@ -2,7 +2,7 @@
 //!
 //! Each set of keys has a process and a role of its own, and its place among the roles is its validator index.
 
-use anyhow::{Context, Result, bail};
+use anyhow::{Result, bail};
 use rand::seq::SliceRandom;
 use serde::{Deserialize, Serialize};
 use tidewater_chain::{Stake, ValidatorId};
@@ -11,11 +11,6 @@ use super::{Role, cast};
 use crate::fault::Timed;
 use crate::scenario::Scenario;
 use crate::seed;
-
-/// Of each change's share of the load, this is left for enacting it and for the transfers after its boundary.
-const SLACK_S: f64 = 5.0;
-/// In a shorter one, transfers would expire on their way to a leader.
-const LEAST_REPLAY_WINDOW: u64 = 8;
 
 /// One proposal. It leaves the total stake as it was.
 #[derive(Debug, Clone, Serialize, Deserialize)]
@@ -34,32 +29,6 @@ pub struct Change {
     pub stakes: Vec<Stake>,
     /// The faults that are timed from its boundary, in order.
     pub faults: Vec<Timed>,
-}
-
-/// The longest replay window, up to the scenario's, with which each change takes effect within its share of the load.
-pub(crate) fn fitting_replay_window(scenario: &Scenario) -> Result<u64> {
-    // The activation delay is four windows, and may begin half a window late.
-    let needed_s = |window: u64| {
-        f64::from(scenario.committee_changes)
-            * (4.6 * window as f64 * f64::from(scenario.slot_ms) / 1e3 / share_led(scenario) + SLACK_S)
-    };
-    let shorter = (LEAST_REPLAY_WINDOW..scenario.replay_window).rev().filter(|window| window % 4 == 0);
-    [scenario.replay_window]
-        .into_iter()
-        .chain(shorter)
-        .find(|window| needed_s(*window) <= scenario.load_seconds())
-        .with_context(|| {
-            format!(
-                "{} changes of committee need a load of {} s",
-                scenario.committee_changes,
-                needed_s(LEAST_REPLAY_WINDOW).ceil()
-            )
-        })
-}
-
-/// The share of the slots that are sure to have a block.
-fn share_led(scenario: &Scenario) -> f64 {
-    (1.0 - (scenario.crash_percent + scenario.byzantine_percent) / 100.0).max(0.6)
 }
 
 /// Draws the changes, and adds the roles of the new keys. Founders go first. Liars are left alone, and as far as possible
