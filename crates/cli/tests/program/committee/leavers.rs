@@ -104,3 +104,26 @@ fn every_old_block_and_receipt_comes_back_after_every_founder_has_gone() {
         chain.verifies(&["found.json"]);
     }
 }
+
+#[test]
+fn blocks_of_an_earlier_committee_that_all_have_lost_are_restored_from_a_follower() {
+    const FOLLOWER: u16 = 3;
+    let mut chain = Chain::founded_forgetful(&[1, 1, 1], 1);
+    let [source, follower] = [0, FOLLOWER].map(|id| format!("127.0.0.1:{}", chain.port(id)));
+    let _follower =
+        chain.folder.spawn(&format!("follow --api {follower} --sources {source}"), "follower.log");
+    let receipt = chain.pay_and_forget("old.json");
+    chain.propose("--remove v2", 0..2);
+    let boundary = chain.enact();
+    chain.switch_off_when_told(2);
+    eventually("the follower crosses", || chain.height(FOLLOWER) > Some(boundary));
+
+    chain.kill(0..2);
+    chain.each(0..2, "rm -r v#/data/shares");
+    chain.start(0..2);
+    chain.votes_in(1, 0..2);
+    let restore = Chain::on(1, &format!("restore --from {follower}"));
+    eventually("a restore", || chain.folder.run(&restore).status.success());
+    (0..2).for_each(|id| chain.gives_back(id, &receipt));
+    eventually("both are whole", || (0..2).all(|id| chain.metric(id, "archive_lacking_shares") == 0.));
+}
