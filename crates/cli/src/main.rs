@@ -56,8 +56,8 @@ Launch a chain among strangers:
 
 Change its committee:
   tidewater propose --admit di.json=25 --remove bo > proposal.json      # anyone
-  tidewater approve proposal.json --out approvals/ana.json              # each
-  tidewater enact proposal.json approvals                               # anyone
+  tidewater approve proposal.json --out ana.approval                    # each
+  tidewater enact proposal.json *.approval                              # anyone
 
 Exit status: 0 done; 1 failed, invalid or unhealthy; 2 bad arguments; 3 a transfer may have taken effect, or may
 yet, so do not pay again. Once a transfer has left, 1 means only that it is proven to have expired.

@@ -3,9 +3,9 @@
 use std::cmp::Reverse;
 use std::time::Duration;
 
-use anyhow::Result;
+use anyhow::{Result, bail};
 use tidewater_api::{Code, MemberStatus, Members, Seen};
-use tidewater_client::{Error, Fault, within};
+use tidewater_client::within;
 
 use crate::connection::Api;
 use crate::output::{Output, percent, time};
@@ -40,15 +40,14 @@ pub(crate) async fn fetch(api: &Api) -> Result<Members> {
         match within(TIMEOUT, endpoint.get("/v1/members")).await {
             Ok(members) => return Ok(members),
             Err(fault) if fault.code() == Some(Code::NotFound) => {
-                faults.push((
-                    endpoint.to_string(),
-                    Fault::Wrong("it has no table of members; upgrade it to 0.2.0"),
+                faults.push(format!(
+                    "{endpoint} runs release 0.1.0, which has no table of members; ask another"
                 ));
             }
-            Err(fault) => faults.push((endpoint.to_string(), fault)),
+            Err(fault) => faults.push(format!("{endpoint} {fault}")),
         }
     }
-    Err(Error::Unanswered(faults).into())
+    bail!("no node gave an answer:\n  {}", faults.join("\n  "))
 }
 
 fn describe(Members { epoch, boundary_height, members }: &Members) -> String {

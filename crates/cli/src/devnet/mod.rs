@@ -12,6 +12,7 @@ use std::time::Duration;
 
 use anyhow::{Context, Result, anyhow, bail};
 use clap::value_parser;
+use tidewater_api::Status;
 use tidewater_archive::check_retention;
 use tidewater_chain::{Chain, MAX_BLOCK_LIMIT, MAX_VALIDATORS, MIN_BLOCK_LIMIT};
 use tidewater_client::{Client, Endpoint};
@@ -132,8 +133,14 @@ fn confirm_disks(folder: &Folder, count: u16) -> Result<()> {
 
 async fn wait_until_healthy(nodes: &[Endpoint]) {
     let _spinner = spinner("Starting");
+    // One that a proposal has removed will never be healthy again.
+    let has_left = |status: &Status| status.membership.is_some_and(|it| !it.is_in_committee());
     for node in nodes {
-        while !node.status().await.is_ok_and(|status| status.healthy && status.height > 0) {
+        while !node
+            .status()
+            .await
+            .is_ok_and(|status| status.healthy && status.height > 0 || has_left(&status))
+        {
             tokio::time::sleep(POLL_INTERVAL).await;
         }
     }

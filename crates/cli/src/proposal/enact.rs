@@ -58,8 +58,8 @@ impl Enact {
         let chain = client.chain();
         client.sync_epochs().await?;
         if super::enacted(chain, &proposal).is_none() {
-            let preview = super::preview(chain, &proposal)?;
-            let (approved, standing) = self.tally(chain, &proposal, out)?;
+            super::check_open(chain, &proposal)?;
+            let (approved, preview, standing) = self.tally(chain, &proposal, out)?;
             ensure!(client.height().await? < proposal.expires, ProposalError::Expired(proposal.expires));
             if chain.latest_epoch().parameters.protocol == 1 && !self.force {
                 self.check_upgraded(&preview).await?;
@@ -69,6 +69,7 @@ impl Enact {
                     .show(&format!("{standing}\nIt can be enacted."), &json!({ "approved": approved }));
             }
             out.waiting(&standing);
+            await_earlier_change(&client, out).await?;
             self.see_through(&client, &approved).await?;
         }
         let epoch = super::enacted(chain, &proposal)
@@ -77,9 +78,15 @@ impl Enact {
     }
 
     /// Also says in words who has approved.
-    fn tally(&self, chain: &Chain, proposal: &Proposal, out: Output) -> Result<(ApprovedProposal, String)> {
+    fn tally(
+        &self,
+        chain: &Chain,
+        proposal: &Proposal,
+        out: Output,
+    ) -> Result<(ApprovedProposal, Preview, String)> {
         let (paths, approvals): (Vec<_>, Vec<_>) = read_approvals(&self.approvals, out)?.into_iter().unzip();
         let tally = ApprovalTally::new(chain, proposal, &approvals)?;
+        super::check_labels(proposal, &tally.preview)?;
         let (Preview { present, coming, .. }, hash) = (&tally.preview, proposal.hash(&chain.id()));
         for (path, Approval { proposal, vote_key, .. }) in
             tally.refused.iter().map(|&it| (&paths[it], &approvals[it]))
@@ -100,7 +107,7 @@ impl Enact {
             "under 80% of the coming stake has approved. If over 40% of it does not run, the chain stops, and nothing can \
              undo the change. Gather more approvals, or give --force\n{standing}"
         );
-        Ok((approved, standing))
+        Ok((approved, tally.preview, standing))
     }
 
     /// A validator that knows no epochs votes for no reconfiguration block. It can approve all the same, with another program.
@@ -144,7 +151,7 @@ impl Enact {
             if refusals.count() == endpoints.len() || Instant::now() >= deadline {
                 let why = match faults.len() == endpoints.len() {
                     true => Error::Unanswered(faults).to_string(),
-                    false => "No leader announces it while the chain is stalled, or an earlier change is yet to take effect".into(),
+                    false => "No leader announces it while the chain is stalled".into(),
                 };
                 bail!(
                     "the proposal is not known to be final, and may yet be up to height {}; run this again\n{why}",
@@ -153,6 +160,18 @@ impl Enact {
             }
         }
     }
+}
+
+/// An epoch announces one change, so the next must wait for its boundary.
+async fn await_earlier_change(client: &Client, out: Output) -> Result<()> {
+    let first_height = client.chain().latest_epoch().first_height;
+    if first_height > 0 && client.height().await? < first_height {
+        out.waiting(&format!("Waiting for an earlier change to take effect, at height {first_height}."));
+        while !client.height().await.is_ok_and(|height| height >= first_height) {
+            sleep(Timing::of(client.chain()).patience).await;
+        }
+    }
+    Ok(())
 }
 
 fn read_approvals(given: &[PathBuf], out: Output) -> Result<Vec<(PathBuf, Approval)>> {

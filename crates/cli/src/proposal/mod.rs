@@ -22,8 +22,14 @@ fn read(path: &Path) -> Result<Proposal> {
     files::read_json(path, "a proposal")
 }
 
-/// What `proposal` would lead to. Names and addresses are held to the rules of a genesis, for people go by them.
+/// What `proposal` would lead to.
 fn preview(chain: &Chain, proposal: &Proposal) -> Result<Preview> {
+    check_open(chain, proposal)?;
+    let preview = proposal.preview(chain)?;
+    check_labels(proposal, &preview).map(|()| preview)
+}
+
+fn check_open(chain: &Chain, proposal: &Proposal) -> Result<()> {
     if let Some(epoch) = enacted(chain, proposal) {
         anyhow::bail!("the proposal has been enacted already, as epoch {}", epoch.number);
     }
@@ -31,7 +37,11 @@ fn preview(chain: &Chain, proposal: &Proposal) -> Result<Preview> {
         successor(chain, proposal).is_none(),
         "another proposal has been enacted since this one was written, so it never will be; write a new one"
     );
-    let preview = proposal.preview(chain)?;
+    Ok(())
+}
+
+/// Names and addresses are held to the rules of a genesis, for people go by them.
+fn check_labels(proposal: &Proposal, preview: &Preview) -> Result<()> {
     let (mut names, mut addresses) = (HashMap::new(), HashMap::new());
     for (_, entry) in preview.coming.entries() {
         *names.entry(&entry.name).or_insert(0) += 1;
@@ -50,7 +60,7 @@ fn preview(chain: &Chain, proposal: &Proposal) -> Result<Preview> {
              while, so make the entry again with another port"
         );
     }
-    Ok(preview)
+    Ok(())
 }
 
 /// The epoch after the one that `proposal` was written for, if there is one yet.

@@ -28,7 +28,8 @@ impl fmt::Display for SecondCopy {
             f,
             "this validator's key is already running elsewhere: peers with {}% of the stake are linked with another copy. \
              Two copies can vote twice, so this one has stopped without voting, and must not be restarted. On the machine \
-             that should not run it, stop and disable the validator, and delete its key",
+             that should not run it, stop and disable the validator, and delete its key. If that machine is \
+             not yours, the key has leaked: have it replaced with `tidewater propose --replace`",
             self.percent
         )
     }

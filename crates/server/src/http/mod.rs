@@ -102,11 +102,11 @@ struct Description;
 fn router(node: Arc<Service>, desk: Desk, room: Room) -> Router {
     let genesis = to_json(node.chain.genesis());
     let api = Arc::new(Api {
-        upload: Upload::new(node.blocks_mb_per_s),
+        upload: Upload::new(&node.chain, node.blocks_mb_per_s),
         bundle_turns: Gate::new(snapshots::BUNDLES_WAITING, 1),
-        excerpts_upload: Upload::quarter(node.blocks_mb_per_s),
-        proofs_upload: Upload::quarter(node.blocks_mb_per_s),
-        documents_upload: Upload::quarter(node.blocks_mb_per_s),
+        excerpts_upload: Upload::quarter(&node.chain, node.blocks_mb_per_s),
+        proofs_upload: Upload::quarter(&node.chain, node.blocks_mb_per_s),
+        documents_upload: Upload::quarter(&node.chain, node.blocks_mb_per_s),
         node,
         desk,
         room,

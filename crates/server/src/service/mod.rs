@@ -35,7 +35,7 @@ pub struct Service {
     /// What the node counts.
     pub metrics: Arc<Metrics>,
     pub(crate) backend: Arc<dyn Backend>,
-    /// The most that it sends of whole blocks. `None` is no limit.
+    /// The most that it sends of whole blocks, at the default block limit. `None` is no limit.
     pub blocks_mb_per_s: Option<NonZeroU32>,
     pub(crate) registers: Registers,
     pub(crate) archive: Archive,

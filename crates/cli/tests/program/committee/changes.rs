@@ -1,6 +1,10 @@
 //! Each kind of change.
 
+use std::sync::Arc;
+
 use serde_json::{Value, json};
+use tidewater_node::ValidatorKey;
+use tidewater_store::{Limits, Owner, open_as};
 
 use crate::chain::Chain;
 use crate::common::eventually;
@@ -51,17 +55,34 @@ fn a_chain_of_one_becomes_seven_although_the_newcomers_start_after_the_boundary(
     chain.verifies(&["after.json"]);
 }
 
+/// Puts evidence against `voter` into the log of validator 0, which is stopped.
+fn record_a_double_vote(chain: &Chain, voter: u16) {
+    use tidewater_chain::{Evidence, KeySigner, Record, Signer, ValidatorKeys, Vote};
+    let folder = &chain.folder;
+    let rules = Arc::new(tidewater_chain::Chain::from_json(folder.read("genesis.json").as_bytes()).unwrap());
+    let seed = ValidatorKey::read(&folder.path(&format!("v{voter}/validator.key"))).unwrap().seed;
+    let signer = KeySigner::new(rules.clone(), ValidatorKeys::from_seed(&seed));
+    let votes = [Vote::Skip(1), Vote::Final(1)].map(|vote| signer.sign_vote(vote));
+    let (owner, accounts) = (Owner::new(0, folder.anchors()), folder.path("accounts.bin"));
+    let mut log =
+        open_as(Some(&owner), folder.path("v0/data"), rules, &accounts, 1, Limits::default()).unwrap().log;
+    log.append(&Record::Evidence(Evidence::Votes { voter, votes })).and_then(|()| log.sync()).unwrap();
+}
+
 #[test]
 fn a_key_is_replaced_while_a_thief_runs_it_and_can_then_do_nothing() {
     let mut chain = Chain::founded(&[3, 3, 1], 2, "");
     let (thief, owner) = (3, 4);
     chain.copy_key(2);
-    chain.kill(2..3);
+    chain.kill(0..3);
+    record_a_double_vote(&chain, 2);
+    chain.start(0..2);
     chain.start(thief..thief + 1);
     chain.goes_on();
     let elsewhere = format!("127.0.0.1:{}", chain.port(thief));
     eventually("the thief's address shows", || chain.members(0)[2]["seen"]["address"] == *elsewhere);
 
+    assert_eq!(column(&chain.members(0), "evidence"), json!([0, 0, 1]));
     chain.enroll(owner, "v2");
     chain.propose("--replace v2=4.json", [0, 1, owner]);
     chain.enact();
@@ -70,6 +91,7 @@ fn a_key_is_replaced_while_a_thief_runs_it_and_can_then_do_nothing() {
     chain.votes_in(1, [0, 1, owner]);
     eventually("the new index", || column(&chain.members(0), "id") == json!([0, 1, 3]));
     assert_eq!(column(&chain.members(0), "member"), json!([0, 1, 2]));
+    assert_eq!(column(&chain.members(0), "evidence"), json!([0, 0, 0]), "the new keys are blamed");
     eventually("the thief is told", || chain.metric(thief, "retired") == 1.);
     assert_eq!(chain.status(thief)["serving"], false);
 
@@ -80,7 +102,7 @@ fn a_key_is_replaced_while_a_thief_runs_it_and_can_then_do_nothing() {
     chain.folder.fails(&format!("propose --admit 2.json=1 {}", chain.api()), &["is or was in use"]);
     chain.pay(owner, "after.json");
     chain.verifies(&["after.json"]);
-    chain.convicts_nobody([0, 1, owner]);
+    chain.convicts_nobody([1, owner]);
 }
 
 #[test]
@@ -137,4 +159,15 @@ fn a_chain_of_protocol_1_moves_to_protocol_2_with_its_first_change_and_keeps_its
     assert_eq!(chain.status(0)["chain_id"], chain.folder.chain_id().to_string());
     chain.pay(1, "after.json");
     chain.verifies(&["before.json", "after.json"]);
+}
+
+#[test]
+fn a_second_proposal_waits_for_the_boundary_of_the_first() {
+    let chain = Chain::founded(&[1], 0, "");
+    chain.propose("--stake v0=2", [0]);
+    let first = chain.enact();
+    chain.propose("--stake v0=3", [0]);
+    assert!(chain.enact() > first);
+    chain.votes_in(2, [0]);
+    assert_eq!(chain.status(0)["total_stake"], 3);
 }
