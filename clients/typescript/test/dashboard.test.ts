@@ -86,11 +86,17 @@ test("the dashboard", TIMEOUT, async (context) => {
       const status = { ...(await get("/v1/status")), ...behind, silent, heard_stake: 719, total_stake: 1200 };
       await page.route("**/v1/status", (route) => route.fulfill({ json: status }));
       await page.route("**/v1/validators", (route) => route.fulfill({ json: { validators } }));
+      const table = await get("/v1/members");
+      const row = (id: number) => ({ ...table.members[0], id, name: name(id), evidence: Number(id === 7) });
+      const members = validators.map(({ id }) => row(id));
+      await page.route("**/v1/members", (route) => route.fulfill({ json: { ...table, members } }));
       await page.setViewportSize({ width: 340, height: 700 });
       await page.goto(api);
       await see(page, "#verdict", /Catching up.*slot 10 of 5,000/s);
       await see(page, "#heard", /^59\.9$/);
       assert.equal(await page.locator("#silent bdi").first().textContent(), name(0));
+      await see(page, "#members .convicted", "signed twice");
+      assert.equal(await page.locator("#members .convicted bdi").nth(1).textContent(), name(7));
       assert.equal(await page.locator("#planted").count(), 0);
       assert.equal(await page.locator("#committee .silent").count(), 481);
       const size = await page.$eval("html", ({ scrollWidth, scrollHeight }) => ({ scrollWidth, scrollHeight }));
@@ -117,6 +123,7 @@ test("the dashboard", TIMEOUT, async (context) => {
       await signal(3, "SIGKILL");
       await see(page, "#headline", "in two rounds");
       await see(page, "#silent", /^#3validator-325%$/);
+      await see(page, "#members tr", /validator-3.*no link.*ago[1-9]\d* of/);
       await see(page, "#slots [data-state=two]");
       await see(page, "#slots [data-state=skipped]");
       await page.locator("#slots [data-state=skipped]").first().click();

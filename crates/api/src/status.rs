@@ -37,9 +37,9 @@ pub enum Membership {
 }
 
 impl Membership {
-    /// Whether it has a vote now.
-    pub fn is_in_committee(self) -> bool {
-        matches!(self, Self::Member | Self::Leaving)
+    /// Whether it will never vote again.
+    pub fn has_left(self) -> bool {
+        matches!(self, Self::Retired | Self::Released)
     }
 }
 

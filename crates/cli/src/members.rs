@@ -76,7 +76,7 @@ fn describe(Members { epoch, boundary_height, members }: &Members) -> String {
 fn row(it: &MemberStatus, total: u64) -> [String; HEADINGS.len()] {
     let Seen { address, link_version, last_vote_ms, slots_led, slots_missed } = &it.seen;
     [
-        it.member.to_string(),
+        it.id.to_string(),
         format!("{:?}", it.name),
         match it.next_stake.filter(|&next| next != it.stake) {
             Some(next) => format!("{}, then {next}", it.stake),

@@ -99,6 +99,7 @@ impl Route {
     }
 
     pub(crate) fn publish(&mut self, addresses: Vec<SocketAddr>) {
+        self.address = self.address.or(addresses.first().copied());
         self.published = addresses;
     }
 

@@ -12,7 +12,7 @@ use std::time::Duration;
 
 use anyhow::{Context, Result, anyhow, bail};
 use clap::value_parser;
-use tidewater_api::Status;
+use tidewater_api::{Membership, Status};
 use tidewater_archive::check_retention;
 use tidewater_chain::{Chain, MAX_BLOCK_LIMIT, MAX_VALIDATORS, MIN_BLOCK_LIMIT};
 use tidewater_client::{Client, Endpoint};
@@ -134,7 +134,7 @@ fn confirm_disks(folder: &Folder, count: u16) -> Result<()> {
 async fn wait_until_healthy(nodes: &[Endpoint]) {
     let _spinner = spinner("Starting");
     // One that a proposal has removed will never be healthy again.
-    let has_left = |status: &Status| status.membership.is_some_and(|it| !it.is_in_committee());
+    let has_left = |status: &Status| status.membership.is_some_and(Membership::has_left);
     for node in nodes {
         while !node
             .status()

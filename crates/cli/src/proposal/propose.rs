@@ -20,7 +20,7 @@ const LIFETIME: Duration = Duration::from_secs(7 * 86_400);
 
 /// Print a proposal to change the committee or a parameter. It needs no key, and changes nothing yet
 ///
-/// All its changes take effect together. A member is given by its name, or as #NUMBER. A chain of an older protocol is also
+/// All its changes take effect together. A member is given by its name, or by its number in `tidewater validators`, as #3. A chain of an older protocol is also
 /// moved to the latest.
 #[derive(clap::Args)]
 #[command(after_help = "Examples:
@@ -110,13 +110,13 @@ fn read_entry(path: &Path) -> Result<Entry> {
 
 /// It never guesses, or a member could name itself so that another is removed in its place.
 fn find(committee: &Committee, name: &str) -> Result<MemberNumber> {
-    let number = name.strip_prefix('#').and_then(|number| number.parse().ok());
-    let fits = |&(id, entry): &(_, &Entry)| entry.name == name || committee.member(id) == number;
-    match Vec::from_iter(committee.entries().filter(fits).filter_map(|(id, _)| committee.member(id)))[..] {
-        [member] => Ok(member),
+    let index = name.strip_prefix('#').and_then(|index| index.parse().ok());
+    let fitting = committee.entries().filter(|&(id, entry)| entry.name == name || Some(id) == index);
+    match Vec::from_iter(fitting.map(|(id, _)| id))[..] {
+        [id] => Ok(committee.member(id).expect("an entry is a member's")),
         [] => bail!("no member is named {name:?}; `tidewater validators` lists them"),
-        ref members => bail!(
-            "{name:?} could be any of the members {members:?}; write the one that you mean as #NUMBER, if need be with a leading zero"
+        ref ids => bail!(
+            "{name:?} could be any of the validators {ids:?}; write the one that you mean as #NUMBER, if need be with a leading zero"
         ),
     }
 }

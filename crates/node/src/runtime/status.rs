@@ -79,7 +79,7 @@ pub(super) fn check_health(
     let beyond_mtu = links.too_small_mtu.iter().map(|&peer| committee.stake(peer)).sum::<Stake>();
     if membership == Membership::Joining {
         Err(explain(Code::CatchingUp, "it has not reached its first epoch yet"))
-    } else if !membership.is_in_committee() {
+    } else if membership.has_left() {
         Err(explain(Code::Unavailable, "its key has left the committee"))
     } else if status.banned {
         Err(explain(Code::Banned, format!("{}% of the stake has banned it", percent(status.banned_by_stake))))

@@ -1,6 +1,7 @@
 //! Each kind of change.
 
 use std::sync::Arc;
+use std::time::{Duration, Instant};
 
 use serde_json::{Value, json};
 use tidewater_node::ValidatorKey;
@@ -44,8 +45,10 @@ fn a_chain_of_one_becomes_seven_although_the_newcomers_start_after_the_boundary(
     let mut chain = Chain::founded(&[1], 6, "");
     (1..7).for_each(|id| chain.enroll(id, &format!("v{id}")));
     chain.propose("--admit 1.json=1 2.json=1 3.json=1 4.json=1 5.json=1 6.json=1", 0..7);
-    let boundary = chain.enact();
+    let (began, boundary) = (Instant::now(), chain.enact());
     eventually("the boundary", || chain.height(0) >= Some(boundary));
+    let since_final = Duration::from_millis(chain.status(0)["since_final_ms"].as_u64().unwrap());
+    assert!(since_final <= began.elapsed(), "the new epoch has forgotten that the chain was moving");
     assert_eq!(chain.height(0), Some(boundary), "the founder has gone on alone");
     chain.init(1..7);
     chain.start(1..7);

@@ -116,6 +116,9 @@ fn blocks_of_an_earlier_committee_that_all_have_lost_are_restored_from_a_followe
     chain.propose("--remove v2", 0..2);
     let boundary = chain.enact();
     chain.switch_off_when_told(2);
+    chain.each(2..3, "rm -r v#/data");
+    chain.start(2..3);
+    chain.switch_off_when_told(2);
     eventually("the follower crosses", || chain.height(FOLLOWER) > Some(boundary));
 
     chain.kill(0..2);

@@ -15,9 +15,9 @@ export function showMembers({ epoch, boundary_height, members }) {
   });
 }
 
-function cells({ member, name, stake, next_stake, published_address, evidence, seen }, total) {
+function cells({ id, name, stake, next_stake, published_address, evidence, seen }, total) {
   return [
-    `${member}`,
+    `${id}`,
     name,
     (next_stake ?? stake) === stake ? number(stake) : `${number(stake)}, then ${number(next_stake)}`,
     `${percent(stake, total, 2).toFixed(2)}%`,

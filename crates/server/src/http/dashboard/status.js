@@ -122,7 +122,7 @@ function showCommittee(status, validators) {
   const markPixels = Math.min(20, Math.floor(Math.sqrt(MARKS_AREA / validators.length)));
   byId("committee").style.setProperty("--mark", `${markPixels}px`);
   fill(byId("committee"), validators, () => element("i"), (mark, { id, stake, entry }) => {
-    const title = `${share(stake)} of the stake: ${entry.name}`;
+    const title = `${share(stake)} of the stake: #${id} ${entry.name}`;
     if (mark.title !== title) mark.title = title;
     mark.classList.toggle("silent", ids.has(id));
   });
@@ -130,8 +130,8 @@ function showCommittee(status, validators) {
   const stake = share(status.total_stake - status.heard_stake);
   const summary = `${count(silent.length, "validator")} with ${stake} of the stake: down, cut off, or not voting yet.`;
   write(byId("silence"), silent.length ? summary : "Nobody.");
-  const makeRow = () => element("li", {}, element("bdi"), element("span"));
-  fill(byId("silent"), silent, makeRow, (row, { stake, entry }) => {
-    [entry.name, share(stake)].forEach((text, place) => write(row.children[place], text));
+  const makeRow = () => element("li", {}, element("span", { className: "note" }), element("bdi"), element("span"));
+  fill(byId("silent"), silent, makeRow, (row, { id, stake, entry }) => {
+    [`#${id}`, entry.name, share(stake)].forEach((text, place) => write(row.children[place], text));
   });
 }
