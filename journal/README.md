@@ -56,6 +56,7 @@ A page called *attacked* tells of an attempt to break a design, and is listed af
 - [Preparing for epochs](preparing-for-epochs.md): whose stake is counted, slots that jump, and what a change of committee still needs
 - [The boundary](the-boundary.md): epochs as built, what failed, and what was left for later
 - [Handing the archive over](handing-over.md): who keeps old shares, what lies about epochs found, and where each schedule is tested
+- [Changing the committee on real processes](changing-the-committee.md): the commands, links that follow epochs, and what playing the operator found
 
 ### Leaders that fail or lie
 

@@ -1,7 +1,7 @@
 # The boundary
 
 [Preparing for epochs](preparing-for-epochs.md) left a chain that counted stake by epoch, and had only one. This step adds the formats of a change, and has validators carry one out.
-[The design](../docs/design/epochs.md) has the rules. No user can start a change yet: only the simulator sends `Event::Proposal`.
+[The design](../docs/design/epochs.md) has the rules. No user could start a change until [a later step](changing-the-committee.md).
 
 ## Choices
 
@@ -54,8 +54,5 @@ This was the list when the boundary landed. The archive, the validator's rest an
 
 | where | what |
 |---|---|
-| commands and routes | `propose`, `approve`, `enact`, `validators`; a route that checks a proposal and sends `Event::Proposal`, which itself answers nothing; the epochs' routes and the status |
-| node | Links, names, the pace, the second-copy check and the `total_stake` gauge go by the genesis. They must follow `Chain::latest_epoch`. A newcomer's `identity` must read the folder's epochs, or wait for its sources, before it looks for its key. `load_keys` for a coming committee. `Note::Activated` and `Note::Retired` are not logged. `Held::voted_in` and the trace are unchecked across a jump |
-| store | No test takes the real store across a boundary, or shows 0.1.0 refusing a folder of format 7. Evidence is kept by index, and not by member. `Error::OtherVersion` names only format 6 |
 | follower | It must call `Image::on` and `Chain::on_final`, keep the epochs, and fetch them on `UnknownEpoch`. Today it takes a reconfiguration block for an empty one. That 0.1.0's follower stops there, and at a later snapshot, is untested |
 | clients, checker | All of [the format](../docs/reference/formats.md#epochs), from the vectors. The TypeScript client has it, but does not fetch epochs. The check of a receipt's `expires` against its epoch has no vector yet, and a payee has no option for the lowest height that it accepts |
