@@ -286,3 +286,9 @@ Not yet reviewed.
 | Its 90 s of patience run from the last activation, if that is after the healing | Some seeds now heal before their changes |
 | It takes the fence that a leader waits for from the validator's note, and not from its log | Near a boundary the log holds an earlier one. Elsewhere they are the same slot |
 | A lying leader's other version of a reconfiguration block is an ordinary block | It was the same block |
+
+## Changed with lost epochs (not yet reviewed)
+
+| change | why |
+|---|---|
+| Two tests of the store required a folder that has lost both copies of its epochs not to open. They now require it to open with no fence | A damaged disk must need no operator. Its log still vouches for nothing |

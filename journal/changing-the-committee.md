@@ -54,7 +54,7 @@ Playing the operator, under 9,400 transfers a second, found what the first tests
 - The API's share of the line kept the old block limit until a restart.
 - Found by reading: posting a proposal restarted the 800 ms that a leader holds it first. Anyone could have put off its announcement for ever.
 
-We guessed that the store would need work, and it needed almost none.
+We guessed that two copies of the epochs were enough. But the lab damages every file at once, and the validator then stopped for good, though an empty disk comes back by itself. It now sets its log aside, and each start mends one copy from the other.
 
 ## What is open
 

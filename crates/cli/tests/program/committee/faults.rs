@@ -60,18 +60,22 @@ fn grown() -> Chain {
 }
 
 #[test]
-fn after_a_change_an_old_backup_and_a_newcomers_empty_disk_each_rejoin_at_a_fence() {
+fn after_a_change_an_old_backup_damaged_epochs_and_a_newcomers_empty_disk_each_rejoin_at_a_fence() {
     let mut chain = grown();
     chain.kill(1..2);
     chain.restore(1..2);
     chain.start(1..2);
+    chain.votes_in(1, 0..4);
+    chain.kill(2..3);
+    chain.each(2..3, "echo damage | tee v#/data/epochs > v#/data/spare-epochs");
+    chain.start(2..3);
     chain.votes_in(1, 0..4);
     chain.kill(3..4);
     chain.each(3..4, "rm -r v#/data");
     chain.folder.fails(&Chain::on(3, "init"), &["has voted on this chain"]);
     chain.start(3..4);
     chain.votes_in(1, 0..4);
-    for log in ["1.log", "3.log"].map(|name| chain.folder.read(name)) {
+    for log in ["1.log", "2.log", "3.log"].map(|name| chain.folder.read(name)) {
         assert!(log.contains("passed a fence") && !log.contains("resumed from its log"), "{log}");
     }
     chain.convicts_nobody(0..4);
