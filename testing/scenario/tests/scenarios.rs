@@ -13,7 +13,7 @@ fn root() -> PathBuf {
 }
 
 fn plan(scenario: Scenario) -> anyhow::Result<Plan> {
-    let ports = (1..=scenario.validators as u16).collect();
+    let ports = vec![0; scenario.processes().into()];
     Plan::new(scenario, vec![Host::local()], ports, PathBuf::new())
 }
 
