@@ -59,3 +59,10 @@ We queued the runs before we knew the processors, and so lost one. We also took 
 
 Twenty checking threads burst on eight cores, and a transfer crosses about thirty threads. We guessed that each hand-over waits out a checker's time slice. A test program passed a message through five threads, each of which worked for 0.2 ms, beside five busy ones on two cores.
 It took 2.5 ms with those at the usual priority, 1.4 to 1.6 at the lower one that checkers have, 1.1 to 1.3 with slices of 20 ms as well, and 1.4 to 1.5 under `SCHED_IDLE`. So at most 2 ms of a transfer's wait are left to win there, and we changed nothing.
+
+## 150, after the mends
+
+These questions were written beforehand. One machine cannot carry this load among more than about 30, and 150 are about the fewest that take the paths of 1,200.
+
+1. With leaders' own threads and cheaper signatures, what do five to a machine reach at 48,000, 57,000 and 96,000/s, beside `9bbb2ca6` on the same machines?
+2. Do the scenarios that 1,200 have not run work on such machines: ten million accounts, a change of committee, a fifth away at 48,000/s, and partitions?
