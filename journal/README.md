@@ -57,6 +57,8 @@ A page called *attacked* tells of an attempt to break a design, and is listed af
 - [The boundary](the-boundary.md): epochs as built, what failed, and what was left for later
 - [Handing the archive over](handing-over.md): who keeps old shares, what lies about epochs found, and where each schedule is tested
 - [Changing the committee on real processes](changing-the-committee.md): the commands, links that follow epochs, and what playing the operator found
+- [Readers across epochs](readers-across-epochs.md): when clients fetch changes, what they remember, and what retired keys can do
+- [Fees and issuing](fees-and-issuing.md): where the rules live, when the most fee is fixed, and how to type 12.50
 
 ### Leaders that fail or lie
 

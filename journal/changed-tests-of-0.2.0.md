@@ -292,3 +292,10 @@ Not yet reviewed.
 | change | why |
 |---|---|
 | Two tests of the store required a folder that has lost both copies of its epochs not to open. They now require it to open with no fence | A damaged disk must need no operator. Its log still vouches for nothing |
+
+## With readers across epochs, not yet reviewed
+
+| change | reason |
+|---|---|
+| In TypeScript's `one that sits on a transfer loses its place…` and `and a prompt receipt does not win it back`, the scripted nodes count and delay only transfers, and answer a status at once. Times and assertions are the same | A client now asks all its nodes for their epoch before its first receipt, which the scripts took for transfers. With either rule of the order taken out, its test still fails |
+| The follower's tests give it and its client a chain of their own, which knows only the genesis | With a shared one, nothing would have to be fetched |

@@ -70,6 +70,7 @@ export class Batch {
     if (!ids.length) return;
     for await (const line of api.sparing().stream(`/v1/transfers/stream?${ABRIDGED}`, [...this.#open.values()])) {
       if (line.type === "block") {
+        await this.tip.refreshEpochs();
         const proof = await inTurns(
           checkProof(this.#chain, await this.stretches.complete(api, line.proof)),
           api.signal,

@@ -17,7 +17,7 @@ export const hashOf = (chain: Chain, change: EpochChange): Hash =>
   hash(chain.message("change", EpochChange.bytes(change)));
 
 /** The height of the boundary block that a reconfiguration block at `height` fixes. */
-function boundaryAfter(chain: Chain, height: number): number {
+export function boundaryAfter(chain: Chain, height: number): number {
   const { replay_window } = chain.genesis.parameters;
   const interval = Math.min(Math.max(2 * Math.floor(replay_window / 4), 4), 128);
   const roundUp = (blocks: number) => Math.ceil(blocks / interval) * interval;

@@ -105,6 +105,7 @@ export class Pages {
         throw hasCode(error, ["not_found"]) && !error.meaning ? new Problem("not_found", 0, NO_STATEMENTS) : error;
       });
     const transfers = items(page.transfers);
+    if (transfers.length) await this.tip.refreshEpochs();
     if (transfers.length) transfers.push(await this.stretches.completeReceipt(api, transfers.pop()));
     return inTurns(checkStatement(this.tip.chain, this.address, from, { ...page, transfers }), api.signal);
   }

@@ -3,6 +3,7 @@
 import type { Chain } from "./chain.js";
 import { u64 } from "./codec.js";
 import { sleep, Turns } from "./deadline.js";
+import { boundaryAfter } from "./epochs.js";
 import { ensure, hasCode, Problem } from "./errors.js";
 import type { Validators } from "./failover.js";
 import type { Header } from "./formats.js";
@@ -42,6 +43,8 @@ export class Tip {
   #header?: Header;
   /** By URL, the highest block that it has proven for a statement, and the queue of those who need a higher one. */
   readonly #followers = new Map<string, { height: number; turns: Turns }>();
+  /** The last time that all nodes were asked for their epochs. */
+  #surveyed = { at: -Infinity, done: Promise.resolve(true) };
 
   constructor(
     readonly chain: Chain,
@@ -58,6 +61,23 @@ export class Tip {
   note(header: Header): void {
     this.epochs.note(header);
     if (header.height > this.floor) this.#header = structuredClone(header);
+  }
+
+  /**
+   * Comes before one node's receipt is believed. One with retired keys would hide their retirement, so all are asked
+   * twice in the time that a change takes.
+   */
+  async refreshEpochs(): Promise<void> {
+    const intervalMs = (boundaryAfter(this.chain, 0) / 2) * this.chain.genesis.parameters.slot_ms;
+    if (this.validators.count > 1 && performance.now() - this.#surveyed.at > intervalMs) {
+      // Nobody waits for these answers, so a failure is not reported, and costs no node its place.
+      const done = this.validators.quietFork().survey(async (api, endIn) => {
+        endIn(Math.min(this.validators.options.patienceMs, MOST_TILL_WAIT_MS));
+        await this.epochs.onStatus(api, await api.request("/v1/status"));
+      });
+      this.#surveyed = { at: performance.now(), done };
+    }
+    await this.#surveyed.done;
   }
 
   /** An answer with no proof does not show which chain it is about. */
@@ -148,6 +168,7 @@ export class Tip {
       await this.validators.ask(fromStatus, signal);
       isMajority = await this.validators.survey(confirm, signal);
     }
+    this.#surveyed.at = performance.now();
     return { sightings, isMajority };
   }
 

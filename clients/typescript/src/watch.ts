@@ -42,6 +42,7 @@ export class Watchlist {
     order(from);
     const question = async (api: Api) => {
       const page = await this.#fetch(api.sparing().inBackground(), from);
+      await this.tip.refreshEpochs();
       const block = await this.stretches.complete(api, page.block);
       return inTurns(this.#check(from, { ...page, block }), api.signal);
     };

@@ -124,11 +124,16 @@ test("a liar's refusal does not end a payment while the others are only busy", a
   assert.deepEqual(await merchant.submit(receipt.transfer), receipt);
 });
 
+/** Follows `script` for transfers, and is honest about its epoch. */
+function onSubmit(script: Script): Script {
+  return (path) => (isSubmit(path) ? script(path) : honest(path));
+}
+
 test("one that sits on a transfer loses its place, though its receipt comes first", async (context) => {
   const asked: string[] = [];
   const liar: Script = (path) => (asked.push("liar"), sleep(600).then(() => honest(path)));
   const other: Script = (path) => (asked.push("other") <= 2 ? paused(path) : honest(path));
-  const merchant = await client(context, [liar, other], { patienceMs: 300 });
+  const merchant = await client(context, [liar, other].map(onSubmit), { patienceMs: 300 });
   for (const _ of [1, 2]) assert.deepEqual(await merchant.submit(receipt.transfer), receipt);
   assert.deepEqual(asked.slice(0, 3), ["liar", "other", "other"]);
 });
@@ -140,7 +145,7 @@ test("and a prompt receipt does not win it back", async (context) => {
     return honest(path);
   };
   const other: Script = (path) => (asked.push("other"), slowAnswered.signal.aborted ? honest(path) : paused(path));
-  const merchant = await client(context, [liar, other], { patienceMs: 1000 });
+  const merchant = await client(context, [liar, other].map(onSubmit), { patienceMs: 1000 });
   const pay = () => merchant.submit(receipt.transfer);
   await Promise.all([pay().then(() => slowAnswered.abort()), sleep(1200).then(pay)]);
   asked.length = 1;

@@ -116,6 +116,7 @@ impl Client {
         while let Some(event) = events.next().await? {
             match event {
                 StreamEvent::Block { mut proof } => {
+                    self.refresh_epochs().await;
                     self.complete(validator, std::sync::Arc::make_mut(&mut proof)).await?;
                     receipts.add_block(proof.clone())?;
                     self.on_final(proof.header.height);

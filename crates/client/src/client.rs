@@ -7,6 +7,7 @@ use tidewater_api::{FinalBlock, SlotStatus, TransferStatus};
 use tidewater_chain::{
     Chain, Evidence, FinalityProof, Height, Receipt, Slot, SlotOutcome, TransferId, ValidatorId, Verifier,
 };
+use tokio::time::{Instant, timeout};
 
 use crate::failover::{Heard, Roster, optional, until};
 use crate::heights::Floor;
@@ -44,6 +45,8 @@ impl Timing {
 pub struct Client {
     pub(crate) verifier: Arc<CachingVerifier>,
     pub(crate) epochs: Arc<Epochs>,
+    /// When all validators were last asked for their epochs.
+    pub(crate) surveyed_at: Arc<tokio::sync::Mutex<Option<Instant>>>,
     pub(crate) roster: Arc<Roster>,
     /// The highest block that is proven final.
     pub(crate) floor: Arc<Floor>,
@@ -65,9 +68,10 @@ impl Client {
         let timing = Timing::of(&chain);
         Self {
             epochs,
-            verifier: Arc::new(CachingVerifier::new(chain)),
-            roster: Arc::new(Roster::new(validators)),
+            verifier: Arc::new(CachingVerifier::new(chain.clone())),
+            roster: Arc::new(Roster::new(chain, validators)),
             floor: Arc::default(),
+            surveyed_at: Arc::default(),
             snapshot_floor: Arc::default(),
             timing,
             at_till: false,
@@ -105,6 +109,20 @@ impl Client {
             count => (count > 0).then_some(self.timing.patience),
         };
         self.roster.survey(&self.timing, &question, wait).await.map(drop).map_err(Error::Unanswered)
+    }
+
+    /// Comes before one validator's receipt is believed. One with retired keys would hide their retirement, so all are asked
+    /// twice in the time that a change takes.
+    pub(crate) async fn refresh_epochs(&self) {
+        let interval = self.chain().slot_time() * (self.chain().activation_delay() / 2) as u32;
+        let is_due =
+            |last: Option<Instant>| self.roster.len() > 1 && last.is_none_or(|it| it.elapsed() > interval);
+        // The holder may be a stream that nobody polls.
+        let mut last = timeout(self.timing.patience * 2, self.surveyed_at.lock()).await;
+        if is_due(last.as_deref().ok().copied().flatten()) {
+            let _ = timeout(self.timing.patience, Box::pin(self.sync_epochs())).await;
+            last.iter_mut().for_each(|last| **last = Some(Instant::now()));
+        }
     }
 
     /// The block at `height` is proven final.
@@ -190,6 +208,7 @@ impl Client {
         if receipt.transfer.id(&self.chain().id()) != *id {
             return Err(Fault::Wrong("the receipt is for another transfer"));
         }
+        self.refresh_epochs().await;
         self.complete(validator, &mut receipt.block).await?;
         receipt.verify(&*self.verifier)?;
         self.on_final(receipt.block.header.height);

@@ -10,6 +10,7 @@ use tidewater_api::Status;
 use tidewater_chain::{
     Chain, EpochChangeProof, EpochError, EpochNumber, FinalityProof, Hash, Height, ProofError, Slot, epoch_of,
 };
+use tokio::time::timeout;
 
 use crate::location::Location;
 use crate::memory::{Memory, MemoryError};
@@ -134,7 +135,8 @@ impl Epochs {
     ) -> Result<(), Fault> {
         if self.rival().is_none() && !is_needless() {
             let turns = self.turns.lock().entry(node.location.clone()).or_default().clone();
-            let _turn = turns.lock().await;
+            // The holder may be a stream that nobody polls.
+            let _turn = timeout(Timing::of(&self.chain).patience, turns.lock()).await;
             if !is_needless() {
                 // Boxed, for it is rare, and would else be part of every request's future.
                 Box::pin(self.download(node, from_first)).await?;

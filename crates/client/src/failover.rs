@@ -6,9 +6,10 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, AtomicUsize, Ordering};
 use std::time::Duration;
 
-use futures_util::StreamExt;
 use futures_util::future::OptionFuture;
 use futures_util::stream::FuturesUnordered;
+use futures_util::{FutureExt, StreamExt};
+use tidewater_chain::Chain;
 use tokio::sync::watch;
 use tokio::time::{Instant, sleep, timeout, timeout_at};
 
@@ -39,11 +40,14 @@ pub(crate) struct Roster {
     is_untried: AtomicBool,
     /// A request that waits for a long proof is not out of time.
     pub(crate) stretches: Arc<Stretches>,
+    /// Nor is one that waits for many epochs to be checked.
+    chain: Arc<Chain>,
 }
 
 impl Roster {
-    pub(crate) fn new(endpoints: Vec<Endpoint>) -> Self {
+    pub(crate) fn new(chain: Arc<Chain>, endpoints: Vec<Endpoint>) -> Self {
         Self {
+            chain,
             endpoints: endpoints.into_iter().map(Endpoint::abridged).collect(),
             preferred: AtomicUsize::new(0),
             is_untried: true.into(),
@@ -58,6 +62,7 @@ impl Roster {
             preferred: self.preferred().into(),
             is_untried: false.into(),
             stretches: self.stretches.clone(),
+            chain: self.chain.clone(),
         }
     }
 
@@ -118,7 +123,7 @@ impl Roster {
         let (mut waiting, mut asked, mut faults) = (self.in_turn(), FuturesUnordered::new(), Vec::new());
         loop {
             if let Some((place, endpoint)) = waiting.next() {
-                let answer = self.stretches.within(endpoint, timing.request, question(endpoint));
+                let answer = self.within(endpoint, timing.request, question(endpoint));
                 asked.push(async move { (place, answer.await) });
             }
             match timeout(timing.patience, asked.next()).await {
@@ -226,6 +231,23 @@ impl Roster {
         }
     }
 
+    /// Gives `work` another `limit` for as long as proofs come.
+    async fn within<T>(
+        &self,
+        endpoint: &Endpoint,
+        limit: Duration,
+        work: impl Future<Output = Result<T, Fault>>,
+    ) -> Result<T, Fault> {
+        let mut work = pin!(work.map(Ok));
+        loop {
+            let known = self.chain.latest_epoch().number;
+            match self.stretches.within(endpoint, limit, &mut work).await {
+                Err(_timed_out) if self.chain.latest_epoch().number > known => {}
+                answer => return answer?,
+            }
+        }
+    }
+
     async fn ask_after<'a, T, F: Future<Output = Result<T, Fault>>>(
         &'a self,
         pause: Option<Duration>,
@@ -235,7 +257,7 @@ impl Roster {
     ) -> (usize, Result<T, Fault>) {
         OptionFuture::from(pause.map(sleep)).await;
         let endpoint = &self.endpoints[place];
-        (place, self.stretches.within(endpoint, timing.request, question(endpoint)).await)
+        (place, self.within(endpoint, timing.request, question(endpoint)).await)
     }
 }
 

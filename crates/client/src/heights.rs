@@ -58,6 +58,7 @@ impl Client {
             // In a stall none may be current. At worst, an old height makes a transfer that is proven to have expired.
             tips => tips.unwrap_or_default(),
         };
+        self.surveyed_at.try_lock().into_iter().for_each(|mut last| *last = Some(Instant::now().into()));
         self.roster.prefer_healthy(&health.lock());
         let age = |tip: &Tip| match tip.dated_age {
             // Without a majority this may be a liar's, and as old as it could be.

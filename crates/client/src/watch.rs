@@ -65,6 +65,7 @@ impl Client {
             None => self.open_watch(follower, list, from).await?,
         };
         let mut page = within(self.timing.request, lines.next()).await?.ok_or(Fault::Absent)?;
+        self.refresh_epochs().await;
         self.complete(follower, &mut page.block).await?;
         check_watch_page(&page, list, from, &*self.verifier)?;
         self.on_final(page.block.header.height);

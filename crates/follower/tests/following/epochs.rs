@@ -151,3 +151,18 @@ async fn a_snapshot_of_a_retired_committee_proves_no_current_balance() {
     let outcome = client.with_timing(impatient).proven_balance(&shop()).await;
     assert_eq!(fault(outcome), Fault::Behind { height: wanted - 1, wanted });
 }
+
+#[tokio::test]
+async fn a_node_with_retired_keys_cannot_hide_their_retirement_from_a_client_that_has_other_nodes() {
+    let (stage, fork) = (founded(), founded());
+    admit(&stage, 7);
+    fork.grow(stage.world.height());
+    let forged = *fork.truth().last().unwrap();
+    let (id, expires) = (forged.id(&stage.world.test.chain.id()), Some(forged.payment.expires));
+    let [liar, honest] = [fork.world.serve(Conduct::Honest).await, stage.world.serve(Conduct::Honest).await];
+    let believes = async |nodes| {
+        matches!(Client::with_epochs(fresh(&stage).into(), nodes).receipt(&id, expires).await, Ok(Some(_)))
+    };
+    assert!(believes(vec![liar.clone()]).await, "alone, nobody can tell");
+    assert!(!believes(vec![liar, honest]).await);
+}
