@@ -81,8 +81,11 @@ pub enum BadAmount {
     #[error("expected a whole number of the smallest unit, for this chain names no currency")]
     NotWhole,
     /// It has neither form.
-    #[error("expected a whole number of the smallest unit, such as 1250, or a sum with its currency, such as \"{}\"", .0.format(1250))]
+    #[error("expected a whole number of the smallest unit, such as 1250, or a sum in this chain's currency, such as \"{}\"", .0.format(1250))]
     Unclear(Currency),
+    /// It names another currency.
+    #[error("this chain's currency is {}, so write a sum such as \"{}\"", .0.code(), .0.format(1250))]
+    OtherCurrency(Currency),
     /// It has some decimals, but not the currency's number.
     #[error("a sum in {} has {} decimals, or none", .0.code(), .0.decimals)]
     Decimals(Currency),
@@ -100,7 +103,9 @@ pub fn parse_amount(text: &str, currency: Option<Currency>) -> Result<u64, BadAm
         return text.parse().map_err(|_| BadAmount::TooLarge);
     }
     let (currency, text) = (currency.ok_or(BadAmount::NotWhole)?, text.to_ascii_uppercase());
-    let number = text.strip_suffix(currency.code()).ok_or(BadAmount::Unclear(currency))?.trim_end();
+    let has_code = text.ends_with(|it: char| it.is_ascii_uppercase());
+    let fault = if has_code { BadAmount::OtherCurrency } else { BadAmount::Unclear };
+    let number = text.strip_suffix(currency.code()).ok_or(fault(currency))?.trim_end();
     let zeros = "0".repeat(currency.decimals.into());
     match number.split_once('.') {
         None if is_digits(number) => parse_amount(&[number, &zeros].concat(), None),

@@ -72,12 +72,12 @@ impl Issuer {
 }
 
 /// Why some [`Parameter`]s cannot be set.
-#[derive(Debug, Clone, Copy, PartialEq, Eq, thiserror::Error)]
+#[derive(Debug, Clone, PartialEq, Eq, thiserror::Error)]
 #[error("{0}")]
-pub struct MoneyError(&'static str);
+pub struct MoneyError(String);
 
-fn require(holds: bool, rule: &'static str) -> Result<(), MoneyError> {
-    holds.then_some(()).ok_or(MoneyError(rule))
+fn require(holds: bool, rule: &str) -> Result<(), MoneyError> {
+    holds.then_some(()).ok_or_else(|| MoneyError(rule.to_owned()))
 }
 
 /// The rules of money in one epoch. Each field is the [`Parameter`] of that name, if it has been set.
@@ -189,7 +189,12 @@ impl Money {
     }
 
     fn check(&self) -> Result<(), MoneyError> {
-        require(self.fee <= self.max_fee.unwrap_or(0), "a fee needs a max_fee, and cannot be above it")?;
+        match self.max_fee {
+            Some(most) => {
+                require(self.fee <= most, &format!("the fee cannot be above max_fee, which is {most}"))?
+            }
+            None => require(self.fee == 0, "a fee needs a max_fee")?,
+        }
         require(self.fee == 0 || self.fee_account.is_some(), "a fee needs a fee_account")?;
         require(self.issuer.is_none() || self.max_supply.is_some(), "an issuer needs a max_supply")?;
         require(

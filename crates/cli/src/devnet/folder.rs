@@ -129,8 +129,10 @@ impl Folder {
     }
 
     fn create(&self, count: u16, block_transfers: u32, settings: Vec<Parameter>) -> Result<Chain> {
+        let is_capped = settings.iter().any(|it| matches!(it, Parameter::MaxAccounts(_)));
+        let least_balance = if is_capped { 1 } else { LEAST_BALANCE };
         // Before any key is written, so that the folder stays usable.
-        Money::of_genesis(PROTOCOL, LEAST_BALANCE, &settings)?;
+        Money::of_genesis(PROTOCOL, least_balance, &settings)?;
         let fund = |path: &PathBuf| {
             let address = AccountKey::from_seed(&keys::new_seed(path)?).address();
             Ok(Allocation { address, balance: OPENING_BALANCE })
@@ -142,7 +144,7 @@ impl Folder {
         // The genesis gets its real name last, so that a folder which has one is whole.
         let draft = self.path.join("genesis.draft.json");
         let parameters = Parameters {
-            least_balance: LEAST_BALANCE,
+            least_balance,
             block_transfers,
             start_ms: tidewater_node::wall_clock_ms(),
             ..Parameters::default()
