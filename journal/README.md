@@ -55,6 +55,7 @@ A page called *attacked* tells of an attempt to break a design, and is listed af
 - [A time that can leap back](leap-back.md): protocol 2, a launch with no start, and both ends of a date
 - [Preparing for epochs](preparing-for-epochs.md): whose stake is counted, slots that jump, and what a change of committee still needs
 - [The boundary](the-boundary.md): epochs as built, what failed, and what was left for later
+- [Judging epochs and fees from outside](judging-epochs.md): how the checker and the lab follow a change, and what they found
 - [Handing the archive over](handing-over.md): who keeps old shares, what lies about epochs found, and where each schedule is tested
 - [Changing the committee on real processes](changing-the-committee.md): the commands, links that follow epochs, and what playing the operator found
 - [Readers across epochs](readers-across-epochs.md): when clients fetch changes, what they remember, and what retired keys can do

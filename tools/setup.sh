@@ -101,12 +101,12 @@ LAST_RELEASE=1a4f1dd5cbd068950a690e0c0f7f71bc67397834
 
 # Builds that release's program from the history, once, and unoptimized to spare the time.
 need_last_release() {
-    last_release=$test_tools/$LAST_RELEASE/bin/tidewater
+    local source root=$PWD/target/releases/$LAST_RELEASE
+    last_release=$root/bin/tidewater
     [ -x "$last_release" ] && return
-    local source
     source=$(mktemp -d)
     git archive $LAST_RELEASE | tar -x -C "$source"
-    (unset CARGO_TARGET_DIR && CARGO_PROFILE_DEV_DEBUG=0 cargo install --quiet --locked --debug --root "$test_tools/$LAST_RELEASE" \
+    (unset CARGO_TARGET_DIR && CARGO_PROFILE_DEV_DEBUG=0 cargo install --quiet --locked --debug --root "$root" \
         --config profile.dev.opt-level=0 --config 'profile.dev.package."*".opt-level=0' --path "$source/crates/cli")
     rm -r "$source"
 }

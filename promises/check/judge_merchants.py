@@ -30,8 +30,8 @@ def paid_once(j: "Judge", payout: dict[str, Any]) -> None:
     runs = [run for run in r.lines["payout-run"] if run["receiver"] == payout["receiver"]]
     for run in runs:
         status, rows, text = run["status"], run["rows"], f"{name} gave {run['status']} at {r.clock(run['at_us'])}"
-        claimed = {id: (amount, height) for amount, outcome, id, height in rows if outcome == "paid"}
-        is_true = {0: paid == owed and claimed == chain, 1: not paid}.get(status, status in (3, -9))
+        claimed = {id: (amount, height) for amount, outcome, id, height in rows or [] if outcome == "paid"}
+        is_true = {0: paid == owed and (rows is None or claimed == chain), 1: not paid}.get(status, status in (3, -9))
         j.case("D66 B15", is_true, f"{text}, and {paid.total()} of {owed.total()} lines are paid: {run['text']!r}")
         if rows:
             so_far = Counter(amount for amount, height in chain.values() if height <= run["height"])

@@ -100,12 +100,12 @@ class Merchants(Reads):
             outcome: tuple[int, str] = self.run(self.program, "pay", *words, *more, kill_after_s=kill_after_s)
             return outcome
 
-        def record(status: int, text: str, is_last: bool) -> None:
+        def record(status: int, text: str, is_last: bool, has_table: bool = True) -> None:
             results = folder / "journal/results.csv"
-            rows = csv.DictReader(results.read_text().splitlines()) if status in (0, 3) and results.exists() else None
+            rows = csv.DictReader(results.read_text().splitlines()) if has_table and status in (0, 3) and results.exists() else None
             table = [[int(row["amount"]), row["outcome"], row["id"], int(row["height"] or 0)] for row in rows or []]
             if not self.over.is_set():
-                self.note("payout-run", receiver=receiver, status=status, text=text[-200:], is_last=is_last, height=self.height, rows=table)
+                self.note("payout-run", receiver=receiver, status=status, text=text[-200:], is_last=is_last, height=self.height, rows=table if has_table else None)
 
         if random.random() < 0.5:
             status, text = pay("lines.csv", api=f"{HOARDER[0]}:{HOARDER[1]}", kill_after_s=3)
@@ -122,10 +122,10 @@ class Merchants(Reads):
             status, text = pay("lines.csv", "--timeout", 1) if is_hasty else pay("lines.csv", kill_after_s=random.uniform(0, 1) ** 2)
             if has_twin:
                 twin.join()
-            else:
-                record(status, text, is_last=status == 1)
-                if status == 1:
-                    return
+            # The table may be a twin's, so only the status is this run's word.
+            record(status, text, is_last=status == 1, has_table=not has_twin)
+            if status == 1:
+                return
             time.sleep(random.choice([0, 0, 0.5, longest_pause_s]) * (now() < self.end_us - PAYOUT_MARGIN_US))
         while not self.over.is_set():
             status, text = pay("lines.csv")

@@ -138,3 +138,32 @@ fn every_address_of_small_order_in_the_vectors_is_known() {
     let keys: [String; 14] = serde_json::from_value(vectors["small_order"].clone()).unwrap();
     assert!(keys.iter().all(|key| is_free_for_all(&const_hex::decode_to_array(key).unwrap())));
 }
+
+#[test]
+fn the_issuer_mints_and_burns_within_the_limits() {
+    let (issuer, former) = (10, 11);
+    let rules = Parameters {
+        fee: 1,
+        issuer: Some([issuer; 32]),
+        former_issuers: vec![[former; 32]],
+        max_supply: Some(100),
+        max_accounts: Some(2),
+        ..Parameters::default()
+    };
+    // The supply after these transfers. Account 2 opens with all of it.
+    let supply = |transfers: &[(u8, u8, u64)]| {
+        let mut ledger =
+            Ledger { balances: HashMap::from_iter([([2; 32], 50)]), supply: 50, fees: 0, replay_window: 4 };
+        for &(sender, receiver, amount) in transfers {
+            let bytes = [&[sender; 32][..], &[receiver; 32], &amount.to_le_bytes(), &[0; 88]].concat();
+            ledger.apply(&Transfer(bytes.try_into().unwrap()), 0, &rules)?;
+        }
+        Ok(ledger.supply)
+    };
+    assert_eq!(supply(&[(issuer, 3, 50), (2, issuer, 49), (issuer, 4, 1)]), Ok(52));
+    assert_eq!(supply(&[(issuer, 3, 51)]), Err("mints more than the supply may be"));
+    assert_eq!(supply(&[(2, issuer, 50)]), Err("is not funded"));
+    assert_eq!(supply(&[(2, 3, 1), (2, 4, 1)]), Err("opens one account too many"));
+    assert_eq!(supply(&[(2, former, 1)]), Err("names a former issuer"));
+    assert_eq!(supply(&[(issuer, issuer, 1)]), Err("is from the issuer to itself"));
+}

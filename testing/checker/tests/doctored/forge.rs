@@ -17,7 +17,7 @@ const SLOTS_PER_WINDOW: u64 = 4;
 const DELAYED_SLOTS: std::ops::RangeInclusive<u64> = 13..=28;
 const FUNDED_ACCOUNTS: u8 = 4;
 
-fn hash(parts: &[&[u8]]) -> Hash {
+pub(crate) fn hash(parts: &[&[u8]]) -> Hash {
     Sha256::digest(parts.concat()).into()
 }
 
@@ -41,6 +41,24 @@ fn sum(message: &[u8], signers: &[usize]) -> String {
     let signatures: Vec<_> = signers.iter().map(|id| vote_key(*id).sign(message, tag, &[])).collect();
     let sum = AggregateSignature::aggregate(&signatures.iter().collect::<Vec<_>>(), false).unwrap();
     hex(sum.to_signature().serialize())
+}
+
+/// The sum of these validators' signatures, in JSON and in bytes.
+pub(crate) fn aggregate(message: &[u8], signers: &[usize]) -> (Value, Vec<u8>) {
+    let (bits, signature) = (signers.iter().fold(0u8, |bits, id| bits | 1 << id), sum(message, signers));
+    let bytes = [vec![1, 0, 0, 0, bits], const_hex::decode(&signature).unwrap()].concat();
+    (json!({"signers": hex([bits]), "signature": signature}), bytes)
+}
+
+/// A validator's entry, in JSON and in bytes.
+pub(crate) fn entry(id: usize) -> (Value, Vec<u8>) {
+    let (public, slice, link) = (vote_key(id).sk_to_pk().compress(), address(id as u8), [id as u8; 32]);
+    let entry = [&[0; 8][..], &public, &slice, &link].concat();
+    let proof = vote_key(id).sign(&entry, b"BLS_POP_BLS12381G1_XMD:SHA-256_SSWU_RO_POP_", &[]).serialize();
+    let json = json!({
+        "name": "", "address": "", "vote_key": hex(public), "slice_key": hex(slice), "link_key": hex(link), "proof": hex(proof),
+    });
+    (json, [&entry[..], &proof].concat())
 }
 
 /// Account `n`'s key, which is also validator `n`'s slice key.
@@ -73,15 +91,19 @@ pub(crate) struct Block {
     pub hash: Hash,
     pub header: Value,
     /// The header's byte form.
-    bytes: Vec<u8>,
+    pub bytes: Vec<u8>,
     pub transfers: Vec<Transfer>,
     /// The Merkle tree's levels, from the leaves up, without the root.
-    levels: Vec<Vec<Hash>>,
+    pub levels: Vec<Vec<Hash>>,
 }
 
 impl Block {
     pub(crate) fn id(&self) -> Value {
         json!({"slot": self.slot, "hash": hex(self.hash)})
+    }
+
+    fn is_of_next_epoch(&self) -> bool {
+        self.slot > 10_000_000_000
     }
 
     pub(crate) fn path(&self, index: usize) -> Vec<Hash> {
@@ -92,14 +114,16 @@ impl Block {
 pub(crate) struct Forge {
     pub genesis: Value,
     pub accounts: Vec<u8>,
-    chain: Hash,
+    pub chain: Hash,
+    /// What the votes of the second epoch are signed for.
+    pub next_committee: Hash,
 }
 
 impl Forge {
     /// A slot that is late behind a lying leader is excused, so the liar must lead none of those that tests delay.
     /// It must lead an earlier one that has a block, for tests to split.
     pub(crate) fn new() -> Forge {
-        let mut chains = (0u32..).map(|number| Forge::named(&number.to_string()));
+        let mut chains = (0u32..).map(|number| Forge::named(&number.to_string(), 256));
         let fits = |forge: &Forge| {
             DELAYED_SLOTS.into_iter().all(|slot| forge.leader(slot) != LIAR)
                 && forge.slot_of(LIAR as u8) < *DELAYED_SLOTS.start()
@@ -107,7 +131,7 @@ impl Forge {
         chains.find(fits).unwrap()
     }
 
-    fn named(name: &str) -> Forge {
+    pub(crate) fn named(name: &str, replay_window: u64) -> Forge {
         let accounts: Vec<u8> =
             (0..FUNDED_ACCOUNTS).flat_map(|n| [&address(n)[..], &FUNDS.to_le_bytes()].concat()).collect();
         // The name, 400 ms slots, no relay cap, the least balance, the replay window and the start.
@@ -117,36 +141,34 @@ impl Forge {
             &400u32.to_le_bytes(),
             &[0],
             &LEAST_BALANCE.to_le_bytes(),
-            &256u64.to_le_bytes(),
+            &replay_window.to_le_bytes(),
             &0u64.to_le_bytes(),
             &(VALIDATORS as u32).to_le_bytes(),
         ]
         .concat();
         let mut validators = Vec::new();
         for id in 0..VALIDATORS {
-            let (public, slice, link) =
-                (vote_key(id).sk_to_pk().compress(), address(id as u8), [id as u8; 32]);
-            let entry = [&[0; 8][..], &public, &slice, &link].concat();
-            let proof =
-                vote_key(id).sign(&entry, b"BLS_POP_BLS12381G1_XMD:SHA-256_SSWU_RO_POP_", &[]).serialize();
-            bytes.extend([&stake(id).to_le_bytes()[..], &entry, &proof].concat());
-            validators.push(json!({"stake": stake(id), "entry": {
-                "name": "", "address": "", "vote_key": hex(public), "slice_key": hex(slice), "link_key": hex(link),
-                "proof": hex(proof),
-            }}));
+            let (entry, entry_bytes) = entry(id);
+            bytes.extend([&stake(id).to_le_bytes()[..], &entry_bytes].concat());
+            validators.push(json!({"stake": stake(id), "entry": entry}));
         }
         let (count, digest) = (u64::from(FUNDED_ACCOUNTS), hash(&[&accounts]));
         bytes.extend([&count.to_le_bytes()[..], &(count * FUNDS).to_le_bytes(), &digest].concat());
         let genesis = json!({
             "name": name, "parameters": {"slot_ms": 400, "least_balance": LEAST_BALANCE.to_string(),
-                                         "replay_window": 256, "start_ms": 0},
+                                         "replay_window": replay_window, "start_ms": 0},
             "validators": validators,
             "accounts": {"count": count, "supply": (count * FUNDS).to_string(), "hash": hex(digest)},
         });
-        Forge { genesis, accounts, chain: hash(&[b"tidewater/genesis", &[0; 32], &bytes]) }
+        Forge {
+            genesis,
+            accounts,
+            next_committee: [0; 32],
+            chain: hash(&[b"tidewater/genesis", &[0; 32], &bytes]),
+        }
     }
 
-    fn message(&self, kind: &str, value: &[u8]) -> Vec<u8> {
+    pub(crate) fn message(&self, kind: &str, value: &[u8]) -> Vec<u8> {
         [b"tidewater/", kind.as_bytes(), &self.chain, value].concat()
     }
 
@@ -167,6 +189,14 @@ impl Forge {
 
     pub(crate) fn block(&self, parent: &Block, slot: u64, transfers: Vec<Transfer>) -> Block {
         self.block_at([parent.height * 400; 2], parent, slot, transfers)
+    }
+
+    /// A reconfiguration block.
+    pub(crate) fn announcing(&self, parent: &Block, slot: u64, change: Hash) -> Block {
+        let mut block = self.block(parent, slot, Vec::new());
+        block.bytes[94..126].copy_from_slice(&change);
+        block.header["register"] = json!(hex(change));
+        Block { hash: hash(&[&self.message("block", &block.bytes)]), ..block }
     }
 
     /// With this time and this leader's clock, and no leap proposed.
@@ -220,16 +250,15 @@ impl Forge {
             "final" => (json!(block.slot), [&[4], &slot[..]].concat()),
             _ => (block.id(), [&[0], &slot[..], &block.hash].concat()),
         };
-        (json!({kind: content}), sum(&self.message("vote", &vote), voters))
+        let committee = if block.is_of_next_epoch() { self.next_committee } else { self.chain };
+        (json!({kind: content}), sum(&[&b"tidewater/vote"[..], &committee, &vote].concat(), voters))
     }
 
     /// Proves that `account` holds `balance` after `block`, by a snapshot of one page.
     pub(crate) fn balance_proof(&self, block: &Block, account: u8, balance: u64, signers: &[usize]) -> Value {
         let root = hash(&[&[0, 0, 1, 0, 0, 0], &address(account), &[0; 4], &balance.to_le_bytes(), &[0]]);
         let digest = hash(&[&self.message("snapshot", &[&block.bytes[..], &[1, 0, 0, 0], &root].concat())]);
-        let bits = signers.iter().fold(0u8, |bits, id| bits | 1 << id);
-        let attested =
-            json!({"signers": hex([bits]), "signature": sum(&self.message("attestation", &digest), signers)});
+        let (attested, _) = aggregate(&self.message("attestation", &digest), signers);
         let accounts =
             [json!({"address": written(&address(account)), "number": 0, "balance": balance.to_string()})];
         json!({
@@ -281,7 +310,8 @@ json!({"header": header, "signature": hex(key(leader).sign(&signed).to_bytes())}
     }
 
     pub(crate) fn one_round(&self, block: &Block) -> Value {
-        let certificate = self.certificate("fast_final", block, &[0, 1, 2, 3]);
+        let certificate =
+            self.certificate("fast_final", block, &[0, 1, 2, if block.is_of_next_epoch() { 5 } else { 3 }]);
         json!({"header": block.header, "descendants": [], "finality": {"one_round": certificate}})
     }
 

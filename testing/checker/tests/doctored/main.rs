@@ -1,5 +1,6 @@
 //! Every check can fail: each test doctors a faultless record in one way, and names all the promises that break.
 
+mod epochs;
 mod excuses;
 mod followers;
 mod forge;

@@ -27,6 +27,7 @@ pub(crate) struct Run {
     pub forge: Forge,
     /// By height, from the genesis block.
     pub blocks: Vec<Block>,
+    pub newcomers: usize,
     pub followers: usize,
     pub audit_all: bool,
     pub log: Vec<Value>,
@@ -58,23 +59,29 @@ impl Run {
             blocks.push(forge.block(&blocks[blocks.len() - 1], height + u64::from(height >= 5), transfers));
         }
         blocks.push(last(&forge, &blocks, HEIGHTS + 1));
-        let chain: Vec<_> = blocks[1..].iter().map(|block| (block.clone(), forge.one_round(block))).collect();
-        let mut run = Run {
-            forge,
-            blocks,
-            followers: 0,
-            audit_all: false,
-            log: Vec::new(),
-            load: Vec::new(),
-            restarted: chain[..1].to_vec(),
-            chain,
-        };
+        let mut run = Run::of(forge, blocks);
         run.faults();
         run.watch_and_load();
         run.reads();
         run.probes();
         run.audit();
         run
+    }
+
+    /// With nothing in its log.
+    pub(crate) fn of(forge: Forge, blocks: Vec<Block>) -> Run {
+        let chain: Vec<_> = blocks[1..].iter().map(|block| (block.clone(), forge.one_round(block))).collect();
+        Run {
+            forge,
+            blocks,
+            newcomers: 0,
+            followers: 0,
+            audit_all: false,
+            log: Vec::new(),
+            load: Vec::new(),
+            restarted: chain[..1].to_vec(),
+            chain,
+        }
     }
 
     pub(crate) fn line(&mut self, at_ms: u64, kind: &str, mut fields: Value) {
@@ -140,7 +147,7 @@ impl Run {
         self.line(END_MS, "drained", json!({}));
     }
 
-    fn watch_and_load(&mut self) {
+    pub(crate) fn watch_and_load(&mut self) {
         self.line(0, "watch", json!({"validator": 0}));
         for (block, proof) in self.chain.clone() {
             let at_ms = final_ms(&block);
@@ -189,6 +196,7 @@ impl Run {
         let compress = |name, bytes: Vec<u8>| write(name, &zstd::encode_all(&bytes[..], 1).unwrap());
         let validators: Vec<_> = (0..VALIDATORS)
             .map(|id| json!({"stake": stake(id), "lie": (id == LIAR).then_some("mix")}))
+            .chain(vec![json!({"stake": 0}); self.newcomers])
             .collect();
         let run = json!({"validators": validators, "followers": self.followers, "audit_all": self.audit_all});
         write("run.json", run.to_string().as_bytes());
@@ -200,7 +208,10 @@ impl Run {
         );
         compress("0.transfers.zst", self.load_bytes());
         compress("chain.blocks.zst", block_bytes(&self.chain, 1));
-        compress("restarted.blocks.zst", block_bytes(&self.restarted, 3));
+        compress(
+            "restarted.blocks.zst",
+            block_bytes(&self.restarted, if self.newcomers > 0 { 5 } else { 3 }),
+        );
         dir
     }
 
