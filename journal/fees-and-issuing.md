@@ -39,3 +39,4 @@ The cost of a transfer is its cache misses, and a fee adds none: it is summed in
 ## What was checked
 
 `ledger/tests/money.rs` holds the ledger to a model in 128 bits, over 200 seeds of three epochs, with sums at the edge of 64 bits. The simulator's seeds from 7,000,000 have an oracle with its own replay.
+The first 1,000 pass. An earlier run found a panic in the hand-over of the archive, at 7,000,425, which was mended. Three planted bugs were each applied by hand, and failed the model's test.

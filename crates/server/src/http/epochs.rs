@@ -14,6 +14,10 @@ use super::{Shared, to_json};
 #[utoipa::path(get, path = "/v1/epochs", tag = "chain", params(EpochsQuery),
     responses((status = 200, description = "A page of proofs", body = EpochsPage)))]
 pub(super) async fn epochs(State(api): Shared, Query(query): Query<EpochsQuery>) -> Reply<Response> {
+    // With an old or an empty disk it may lack one that it has given before.
+    if api.node.has_lost_disk() {
+        api.node.check_serving()?;
+    }
     let page = api.room.hold(to_json(&EpochsPage::of(&api.node.chain, query.from.unwrap_or(1))), None)?;
     api.proofs_upload.wait_to_send(page.len()).await;
     Ok(([(CONTENT_TYPE, "application/json")], page).into_response())
