@@ -56,8 +56,8 @@ fn each_command_says_what_is_wrong_with_a_proposal_and_nothing_changes() {
 #[test]
 fn the_route_refuses_what_is_not_approved_and_nothing_changes() {
     let chain = Chain::founded(&[1, 1], 0, "");
-    let post = |length: usize, body: &str| {
-        let mut stream = TcpStream::connect(("127.0.0.1", chain.port(0))).unwrap();
+    let post = |id, length: usize, body: &str| {
+        let mut stream = TcpStream::connect(("127.0.0.1", chain.port(id))).unwrap();
         write!(stream, "POST /v1/proposals HTTP/1.0\r\nContent-Length: {length}\r\n\r\n{body}").unwrap();
         io::read_to_string(stream).unwrap()
     };
@@ -67,7 +67,7 @@ fn the_route_refuses_what_is_not_approved_and_nothing_changes() {
         let mut bad = good.clone();
         *bad.pointer_mut(pointer).unwrap() = value;
         eventually(words, || {
-            let answer = post(bad.to_string().len(), &bad.to_string());
+            let answer = post(0, bad.to_string().len(), &bad.to_string());
             assert!(!answer.contains("202 Accepted"), "{pointer}");
             answer.contains(words)
         });
@@ -81,13 +81,13 @@ fn the_route_refuses_what_is_not_approved_and_nothing_changes() {
     refuses("/present/signers", json!("01"), "60% of the present stake");
     refuses("/coming/signers", json!("07"), "bad_proposal");
     refuses("/coming", json!(null), "malformed");
-    assert!(post(1 << 30, "").contains("too_large"));
+    assert!(post(0, 1 << 30, "").contains("too_large"));
     chain.note();
     assert!(chain.status(0)["epoch"] == 0 && chain.status(0)["boundary_height"].is_null());
 
     // To post it without a pause must not keep it from being announced.
     eventually("the change", || {
-        post(good.to_string().len(), &good.to_string());
+        (0..2).for_each(|id| drop(post(id, good.to_string().len(), &good.to_string())));
         chain.get(0, "/v1/epochs").contains("set_stake")
     });
 }
