@@ -66,3 +66,27 @@ These questions were written beforehand. One machine cannot carry this load amon
 
 1. With leaders' own threads and cheaper signatures, what do five to a machine reach at 48,000, 57,000 and 96,000/s, beside `9bbb2ca6` on the same machines?
 2. Do the scenarios that 1,200 have not run work on such machines: ten million accounts, a change of committee, a fifth away at 48,000/s, and partitions?
+
+They ran on `07e6a78c`, on 31 machines with AVX-512 and eight more for the load, for 91 core-hours. The hosts stole about 8% of the median machine's time, and 20% or more of one in ten.
+Each is the `fleet-*` scenario of its name with 150 validators, once. [The summaries](../reports/150-avx512) are kept. No answer was wrong.
+
+| run | p50 / p99 ms | cores | `9bbb2ca6` just afterwards |
+|---|---|---|---|
+| `peaks`: 1,000/s | 543 / 814 | 0.16 | 511 / 780 on 0.14 |
+| 48,000/s | 609 / 972 | 0.58 | 589 / 1,194 on 0.55 |
+| 57,000/s | 755 / 1,749 | 0.63 | 649 / 1,009 on 0.65 |
+| `double`: 72,000/s | 701 / 1,548 | 0.77 | 677 / 1,580 on 0.73 |
+| 96,000/s | **It carried 38,817, left 352,587 unanswered, and had outcomes of 3 s.** The generator was 11 ms late, so the run's times are void. | 0.72 | it carried 48,343, and answered all |
+| `steady`: ten million accounts for 60 s | 627 / 1,310 | 0.66 | |
+| `change` | 622 / 2,074, and 2,767 around the boundary | 0.59 | |
+| `away`, with the fifth gone from 7 s to 19 s | 697 / 1,160; nobody skipped; all voting after 12.9 s | 0.58 | |
+| `faults` | no promise broke, though each heal was made 2 s before its declared time | 0.40 | |
+
+**The mends show no gain here.** The builds drew different leaders from one seed, and that decided the tail. The cheaper signatures are those without AVX-512, and four workers were already enough for a leader.
+
+- **One host in 31 was the tail.** It was 90% busy where the median was 60%, and dropped thousands of datagrams a second on their way out. When one of its validators led, on either build, blocks closed a quarter to a half short, and at 57,000/s the backlog took ten seconds.
+  With ten million accounts its validators fell up to 42 s behind, and one lost its window. The median second's p99 in that run was 924.
+- **The boundary itself cost about 100 ms.** That host led 4 s before it, and the six outcomes of over 2 s were all at one of its validators. The new epoch's first block held 9,327, though there was a backlog.
+- **At 96,000/s the datagrams ran out.** Machines dropped 2,000 to 14,000 a second once they sent 45,000 to 55,000, where we had reckoned with 60,000. Loss then adds spare pieces and repair, and so more loss.
+  Even [half-aggregation](fewer-datagrams.md), at 0.087 datagrams a transfer, would need 42,000 a second.
+- **A validator costs about as much among 150 as among 50,** and 0.14 to 0.16 cores when nearly idle. So little of the idle cost comes from the committee's size. The profiles put about half of it in the kernel.
