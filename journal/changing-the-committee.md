@@ -59,5 +59,6 @@ We guessed that two copies of the epochs were enough. But the lab damages every 
 ## What is open
 
 - A validator takes no trusted hash. One with an empty disk, whose sources or old peers hold 60% of a past committee's keys, can be led onto a false chain. `init` prints the hash, for its operator to compare.
+- One whose disk knows none of the present members needs `sources`. They call it, but it cannot tell their keys from strangers'.
 - One that has left answers clients `catching_up`, which sends them elsewhere but names the wrong cause.
 - Missed slots are counted since the node's start, and not over a recent span.

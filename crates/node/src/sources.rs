@@ -1,5 +1,6 @@
 //! Learns of epochs from other nodes' APIs. That is for a validator whose peers cannot tell it: one that is yet to be admitted, or
-//! one that has slept until all whom it knew have gone. Each epoch is proven, so a source can only delay.
+//! one that has slept until all whom it knew have gone. Each epoch is proven, so a source can only delay, unless it has
+//! 60% of a past committee's keys.
 
 use std::sync::Arc;
 use std::time::Duration;

@@ -56,6 +56,18 @@ fn a_chain_of_one_becomes_seven_although_the_newcomers_start_after_the_boundary(
     chain.kill(0..1);
     chain.pay(6, "after.json");
     chain.verifies(&["after.json"]);
+
+    // With an empty disk the founder takes itself for the whole committee.
+    chain.each(0..1, "rm -r v#/data");
+    chain.start(0..1);
+    chain.lack_logs(0..1);
+    chain.votes_in(1, 1..7);
+    chain.lack_logs(0..1);
+    chain.explains(0, &["`sources`"]);
+    chain.kill(0..1);
+    chain.set(0, &format!("sources = ['127.0.0.1:{}']", chain.port(1)));
+    chain.start(0..1);
+    chain.votes_in(1, 0..7);
 }
 
 /// Puts evidence against `voter` into the log of validator 0, which is stopped.
