@@ -34,6 +34,9 @@ The options that we did not choose were reasoned through, and not built.
 | no fee | 548, 532, 561 | 21.5, 21.2, 22.2 |
 | a fee of 3 | 549, 523, 541 | 21.2, 20.1, 21.8 |
 
+Whole validators took 0.406, 0.426 and 0.405 cores with no fee, and 0.413, 0.421 and 0.409 with `--fee 3`, which is 0.5% more. That was `bench-steady` cut down to fit four cores: five validators, 24,000 transfers a second, 20 s, and seeds 1 to 3 in turn.
+The checker's replay agreed on every fee. The full `bench-steady` was not run with a fee.
+
 The cost of a transfer is its cache misses, and a fee adds none: it is summed in the draft and credited once. Addresses are compared with the issuer only if there is one, and with the fee account only when a rule would otherwise fail.
 
 ## What was checked
