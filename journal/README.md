@@ -174,6 +174,7 @@ A page called *attacked* tells of an attempt to break a design, and is listed af
 - [What a full block costs](full-blocks.md): the first profile
 - [The processor, after the pieces became lean](processor.md): the second profile
 - [Signatures in floats](signatures-in-floats.md): AVX2's fused multiply-add, and a table of known keys
+- [Signed floats](signed-floats.md): a fifth off AVX2's signatures, and a stack that was not aligned
 - [What one validator among 1,200 pays](one-among-1200.md): a way to measure it on one machine, and each thread against its roofline
 - [Fewer datagrams](fewer-datagrams.md): half-aggregated signatures, cheaper wrapping and leaner redundancy
 - [What a transfer costs besides its signature](cost-of-a-transfer.md): each step against its roofline

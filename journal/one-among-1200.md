@@ -51,3 +51,39 @@ There are 200,000 accounts, so **known keys are flattered:** with ten million th
 | only some validators code each volume | 13 at most | A root needs the word of a fifth, beside a fifth who lie and a fifth who are gone, so 60% must still code. |
 | snapshots whose interval grows with the ledger | up to 27 with ten million accounts | One who joins would have that many more blocks to fetch, and proofs of a balance would be that much older. |
 | skipping a number's history when no account was opened lately | 2 | Only the lab's load opens none. |
+
+## A second pass
+
+`9bbb2ca6` and a build with all of the changes below but the larger table of keys ran alternately, for 8 s each, on four cores of the overloaded Xeon. That build also has the day's other work. These are ms of processor a second.
+
+| | `9bbb2ca6` | after | target |
+|---|---|---|---:|
+| 48,000/s among a million accounts | 492; 504; 507 | 492; 491; 480 | 300 |
+| the same without AVX-512 | 811; 796; 840 | 701; 712; 735 | 300 |
+| 1,000/s | 110; 115; 102 | 107; 101; 101 | 70 |
+| a collector at 1,000/s, for 6 s | 278; 283 | 230; 225 | |
+
+**Both targets are still far off.** At 48,000/s signatures take 202, the core 99, the links 90, the workers 33, the archive 29, votes 23 and the disk 12. Signatures are near their roofline, so all the rest would have to fall to a third.
+
+| change | what it gains by itself |
+|---|---|
+| A collector tries its words in batches that double. It had paid a pairing for every 48, and on full machines the coming leaders saw certificates late | its votes thread: 113 to 58 |
+| [Signed floats and an aligned stack](signed-floats.md) | without AVX-512, the checkers: 516 to 409 |
+| A lone urgent datagram leaves on the core's thread | 130 fewer wake-ups a second. Sending falls by 6, and the core rises by 4 |
+| Only the piece that completes a slice wakes the core | 210 fewer wake-ups a second at 48,000/s, for about 5 |
+| The replay window's tables say where an id is, and do not hold it again | 9 bytes a place and not 17: about 55 MB at full load, by arithmetic |
+
+With larger batches a bad word is found later. With a fifth down and 19% signing their words badly, a forecast of 600 gave 772 / 1,788 ms before and 779 / 1,786 after. One of 1,200 gave 677 / 1,119 after. Each ran once, and no leader was skipped.
+
+### Tried, and left out
+
+| | gain | why not |
+|---|---|---|
+| [A small slice's signatures in one job, and no timers after a plain piece](patches/fewer-timers-and-jobs.patch), which applies to `859832aa` | 6 at 1,000/s; about 8 at 48,000/s | With it `a_sudden_overload_costs_no_two_leaders_in_a_row` failed, and on a later commit without it, passed. We did not find which half did that, or whether either did. |
+| Fat LTO with one codegen unit | 10 at 1,000/s, twice; 32 at 48,000/s, once | The program alone took 17 minutes of processor to build, about half of it on one thread. |
+| Huge pages for the whole heap | 2 at 1,000/s; 14 and 25 at 48,000/s | They [have stalled validators](full-blocks.md). |
+
+**Snapshots still cost by the ledger when the chain is busy.** By arithmetic, 51 s of full load touch nearly every page of ten million accounts, and 60% of those of 100 million. Pages that end where their addresses say would bring the larger only from 19 s to about 9, and a joiner would need 60% more datagrams.
+An interval that grows with the ledger would hold the cost under 0.06 cores at any size. But at 100 million accounts it is seven minutes, which is longer than the clients wait for a proven balance. Neither was built.
+
+**Nothing cheap reaches 0.11 datagrams a transfer.** Pieces alone are 0.116 at any load.

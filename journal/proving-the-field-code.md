@@ -27,7 +27,7 @@ polynomial whose every coefficient is a multiple of p. An intrinsic that has no 
 
 ## What is proven
 
-A tight limb is below 2⁵¹ + 2¹⁸, and a loose one below 2⁶⁰. The field theorems hold for all such inputs, in each lane of both backends.
+A tight limb is below 2⁵¹ + 2¹⁸, and a loose one below 2⁶⁰. AVX2's are [signed floats](signed-floats.md) of at most 2⁵⁰ + 2⁸, which the reviews below did not see. The field theorems hold for all such inputs, in each lane of both backends.
 
 | code | theorem |
 |---|---|

@@ -30,7 +30,7 @@ struct Batches([(Nanos, Nanos); 2]);
 
 impl Batches {
     const AVX512: Self = Self([(45_000, 4_000), (200_000, 2_500)]);
-    /// A quarter more than it now takes (`signatures-in-floats`), for the tests of slow machines are sized by it.
+    /// Half as much again as it now takes (`signed-floats`), for the tests of slow machines are sized by it.
     const AVX2: Self = Self([(45_000, 17_000), (500_000, 9_750)]);
 
     /// A machine that is slowed has no AVX-512 either.
