@@ -54,7 +54,7 @@ There are 200,000 accounts, so **known keys are flattered:** with ten million th
 
 ## A second pass
 
-`9bbb2ca6` and a build with all of the changes below but the larger table of keys ran alternately, for 8 s each, on four cores of the overloaded Xeon. That build also has the day's other work. These are ms of processor a second.
+`9bbb2ca6` and a build with all of the changes below ran alternately, for 8 s each, on four cores of the overloaded Xeon. That build also has the day's other work. These are ms of processor a second.
 
 | | `9bbb2ca6` | after | target |
 |---|---|---|---:|

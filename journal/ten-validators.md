@@ -109,6 +109,10 @@ These runs had `--validators 5 --accounts 10000000 --seconds 55`. The first of 0
 The ratio of the medians is **0.76**, and that of the quietest pair 0.74. Each of five validators has twice as many transfers from clients, so HTTP takes 0.40 cores, nearly as much as checking blocks at 0.43.
 Memory is no more than 0.1.0's. But in both builds it was still growing, with an `honest_rss_growth_mb` of about 140, so a longer run is needed to show where it levels off.
 
+After [the second pass](one-among-1200.md#a-second-pass), in three alternating runs of 60 s on seed 71193, a validator took 0.91, 0.85 and 0.90 cores, and one of 0.1.0 took 1.98, 1.89 and 1.88.
+**Memory was more than 0.1.0's:** 1,179, 1,182 and 1,171 MB, against 1,116, 1,158 and 1,150. That build kept a million known keys, so we went back to half a million, which saves 17 MiB. The replay window was only 60% full, so a longer run may close the gap.
+A comparison of ten validators with AVX-512 was tried at a load average over 200, and none of its six runs finished.
+
 `bench-crash` was not compared, for lack of time. Nor was protocol 2, which new chains use.
 
 ## Before 0.1.0
