@@ -19,7 +19,7 @@ The old AVX2 sum took about 35,000 samples in a lucky process and 43,000 in an u
 **Signed floats** take the sum to 0.83 of the lucky process's, and the square roots to 0.91. [Limbs had been integers](signatures-in-floats.md), made into floats for each product. Now they stay floats, of either sign and half the size.
 Three products then fit one float's exponent, so their high halves add up inside the multiply-add. A product with its carry takes 141 operations and not 205, and a square about 100 and not 150. The gain is less than that, for a multiply-add overwrites an operand: a third of the instructions are copies.
 
-The proof covers the new form, with no theorem dropped. Its model gained rounding to an unknown place, and the bits of a float whose exponent varies. **One model wrote the code and these parts of the proof, and nobody else has reviewed either.**
+The proof covers the new form, with no theorem dropped. Its model gained rounding to an unknown place, and the bits of a float whose exponent varies. One model wrote the code and these parts of the proof. A second read both and found no fault. **That is a model review, not an outside audit.**
 
 ## What failed
 
