@@ -124,6 +124,11 @@ fn forged_and_withheld_shares_are_remade_from_the_others() {
         }
     };
     (6..11).for_each(|id| world.start(id));
+    world.run_until(|world| {
+        let mut files = world.members[6..].iter().filter_map(|it| it.disk.files.get(&0));
+        assert!(!files.any(|file| file.chunks(256).any(|it| it == [9; 256])), "a forged cell is kept");
+        world.stock(1).is_released()
+    });
     run_until_released(&mut world, 1..6);
     [7, 9, 10].into_iter().for_each(|id| world.stop(id));
     check_all_blocks(&mut world, 6);
@@ -149,7 +154,7 @@ fn no_block_is_dropped_on_shares_that_were_enough_only_for_the_committee_before(
     world.run_for(5.0);
     world.change(remove(0..1));
     world.members[1].disk.room = 0;
-    for member in &mut world.members {
+    for member in &mut world.members[1..] {
         member.lie = |all| all.retain(|it| !matches!(it, Message::Chunk { .. }));
     }
     world.run_for(5.0);
