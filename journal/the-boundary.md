@@ -50,9 +50,5 @@ The older model in `fence.rs` never let a validator pass its fence, for it worke
 
 ## What is still needed
 
-This was the list when the boundary landed. The archive, the validator's rest and the checks [have since been done](handing-over.md), and seed 3,000,254 passes.
-
-| where | what |
-|---|---|
-| follower | It must call `Image::on` and `Chain::on_final`, keep the epochs, and fetch them on `UnknownEpoch`. Today it takes a reconfiguration block for an empty one. That 0.1.0's follower stops there, and at a later snapshot, is untested |
-| clients, checker | All of [the format](../docs/reference/formats.md#epochs), from the vectors. The TypeScript client has it, but does not fetch epochs. The check of a receipt's `expires` against its epoch has no vector yet, and a payee has no option for the lowest height that it accepts |
+Nothing of the list that stood here. [The commands and the node](changing-the-committee.md), [the readers](readers-across-epochs.md), and [the archive, the validator's rest and the checks](handing-over.md) followed,
+and each of those pages says what it left. Seed 3,000,254 now passes.
