@@ -81,7 +81,17 @@ Owner keys, removal by evidence, vacant stake and signing ahead of an activation
 
 ## Seeds
 
-A seed takes 1.4 s of a core, and no function takes over a tenth of that.
+**50,000 were wanted, and about 7,000 ran.** A seed takes 1.5 s of a core, and no function takes over a tenth of that, so we found no way to make them cheap. Each run was of a tree from just before a rebase, and not of a commit.
+
+| seeds | code | failed |
+|---|---|---|
+| 1,000 from 3,000,000 | about 3903b794, with the narrower oracle and liars | none |
+| 1,500 from 3,001,000 | between that and 34d7a7b0 | the liar's stall, and five false alarms. A first 400 of them had shown the proposal that was posted again |
+| about 1,100 from 3,002,500 | the same | the panic, which ended the run; one false alarm; a sleeper whom the simulator gave no sources |
+| about 3,000 from 3,003,600, by their processor time, for the run was stopped | about 34d7a7b0 | one false alarm |
+| 440 from 3,010,000 | with all the mends of this page | none |
+
+Each seed that failed was replayed after its mend, and passed. The fourteen planted bugs in the archive that are new or were rewritten each failed a test. The three in the validator have not been tried.
 
 ## What is left
 
