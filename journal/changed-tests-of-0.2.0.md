@@ -243,7 +243,9 @@ The model review refused this, for a test may be replaced only by one as strict.
 |---|---|
 | **Less strict:** `the_gauge_sees_a_new_loss_at_once_…` allows 400 ms, not 200, for a loss of half to read as light among 1,200. Its other limits, and all among 16, are the same | In 200 ms hardly more links show a gap than Byzantine peers hold, so [they could feign that](congestion-control.md#forged-gaps-and-stumbling-leaders). Three new tests of the gauge require that they cannot, that they hide no loss, and that a moment's loss is no congestion |
 
-## The fleet's scenarios (not yet reviewed)
+## The fleet's scenarios
+
+Model-reviewed: every bound is stricter. Four workers are **an easier setting** than two, so no figure may be compared across that change. It stands, because it is the product's default.
 
 | change | reason |
 |---|---|
@@ -261,14 +263,18 @@ Not yet reviewed.
 | `nor_does_a_damaged_entry_of_a_block` expects the log to be anchored | It asserted the known issue. A new test shows that a damaged copy of the same length is not anchored |
 | **Less strict:** the three tests of committing a long stretch excuse a slot of the cut-off validator that the observer had voted to skip before the heal | In seeds 2 and 4 of the two minutes, its next window was skipped ahead while it really was cut off. No mend could pass those. The other six seeds failed before the mend, and pass without the excuse |
 
-## Changed with what an absent fifth costs (not yet reviewed)
+## Changed with what an absent fifth costs
+
+Model-reviewed: as strict. The first now checks the exact set of receivers, where it counted them. The moved forecast still has 8 validators, 63 s and 24 seeds.
 
 | change | reason |
 |---|---|
 | `late_votes.rs` expects the repeated vote at exactly the leaders of 64 windows, and no longer at all peers. Its times are the same | [Sending it to all](sending-to-the-dead.md) doubled the urgent datagrams among 1,200 |
 | `four_keys_of_a_hundred_…` and `a_very_small_validator_catches_up_…` are no longer expected to fail | They pass, with the same seeds and assertions |
 
-## Changed with AVX2's signed floats (not yet reviewed)
+## Changed with AVX2's signed floats
+
+Model-reviewed: accepted. The loader's theorem is weaker, also for IFMA, but every operation is proven for any limbs within the bounds, so only the value modulo p can matter. AVX2 has no failing proof for a wide subtrahend. The planted bug was not run.
 
 | change | reason |
 |---|---|
@@ -277,7 +283,10 @@ Not yet reviewed.
 | The two tests that a proof fails for wide factors or a wide subtrahend run on IFMA alone. AVX2 has one of its own | They are about integer limbs |
 | The planted bug `low-half-changes-exponent` became `high-halves-change-exponent` | A low half no longer has a fixed exponent |
 
-## The archive's hand-over, not yet reviewed
+## The archive's hand-over
+
+Model-reviewed: stricter on the whole, and the same for seeds without a change. Two rows are **less strict.** A seed can now take 90 s for each activation, where all had to fit into 90 s, though a chain that hangs still fails.
+And the fence is now the validator's own word, so one that names too late a fence is excused for the windows before it.
 
 | change | why |
 |---|---|
@@ -287,15 +296,33 @@ Not yet reviewed.
 | It takes the fence that a leader waits for from the validator's note, and not from its log | Near a boundary the log holds an earlier one. Elsewhere they are the same slot |
 | A lying leader's other version of a reconfiguration block is an ordinary block | It was the same block |
 
-## Changed with lost epochs (not yet reviewed)
+## Changed with lost epochs
+
+Model-reviewed: as strict. The old assertion contradicted D31, and the new one keeps what it guarded: the log gives no fence.
 
 | change | why |
 |---|---|
 | Two tests of the store required a folder that has lost both copies of its epochs not to open. They now require it to open with no fence | A damaged disk must need no operator. Its log still vouches for nothing |
 
-## With readers across epochs, not yet reviewed
+## With readers across epochs
+
+Model-reviewed: the first is as strict, for transfers meet the same scripts and times. The second is stricter.
 
 | change | reason |
 |---|---|
 | In TypeScript's `one that sits on a transfer loses its place…` and `and a prompt receipt does not win it back`, the scripted nodes count and delay only transfers, and answer a status at once. Times and assertions are the same | A client now asks all its nodes for their epoch before its first receipt, which the scripts took for transfers. With either rule of the order taken out, its test still fails |
 | The follower's tests give it and its client a chain of their own, which knows only the genesis | With a shared one, nothing would have to be fetched |
+
+## The rules for payouts and watching
+
+Model-reviewed, by a reader who did not write them. D66 to D70 are judged as worded, but for one gap: the status of a payout that ran beside its twin was thrown away, so a false 0 or 1 from it would have passed. It is now judged.
+Two things still pass that a user would dislike, though no promise forbids them: a watcher that exits by itself, and one that repeats payments from before its cursor. D67 takes a payout that gave up with status 1 for finished, if another was paid.
+
+## The check across epochs (not yet reviewed)
+
+| change | reason |
+|---|---|
+| No `only` leaves out B14 or D91 | Stricter. It hid skipped leaders in `backup-fork` |
+| The checker and the judge owe nothing of a validator outside the committee, and take what an epoch certifies after its boundary block for a suffix block | Neither can arise in a run without a change |
+| **Less strict:** D25 lets a node give `/v1/epochs` before it serves, unless it has lost its disk | It may give blocks then, which cannot be verified without it. This followed a failure of the new `boundary-disks` |
+| The doctored record of D72 sets the stakes of epoch 0, and the test of shipped scenarios gives newcomers ports | Their assertions are the same |
