@@ -38,7 +38,7 @@ pub(super) struct Context {
     /// The highest final height and slot heard of.
     pub(super) height: AtomicU64,
     pub(super) slot: AtomicU64,
-    /// The validators that the plan restarts, or that were seen coming back.
+    /// The validators that the plan restarts or admits, or that were seen coming back.
     pub(super) restarted: Mutex<BTreeSet<ValidatorId>>,
     pub(super) proofs: Proofs,
     /// Some transfers that have receipts, both old and new.

@@ -102,12 +102,15 @@ impl Load {
             .iter()
             .chain(plan.changes.iter().flat_map(|change| &change.faults))
             .filter(|timed| matches!(timed.fault, Fault::Restart { .. }));
+        let newcomers = plan.founders().end..plan.ids().end;
         let context = Arc::new(Context {
             chain: plan.chain()?,
             api: Api::new(plan.clone())?,
             log: Log::open(&out, &load_log(&plan.hosts[host].address))?,
             end_us: start_us + from_seconds(plan.scenario.load_seconds()),
-            restarted: Mutex::new(restarts.flat_map(|timed| timed.fault.victims()).copied().collect()),
+            restarted: Mutex::new(
+                restarts.flat_map(|timed| timed.fault.victims()).copied().chain(newcomers).collect(),
+            ),
             height: 0.into(),
             slot: 0.into(),
             proofs: Default::default(),
