@@ -107,6 +107,8 @@ impl Dealer {
         gone_by: Time,
     ) -> Vec<Piece> {
         let (mut ours, mut echoes, header) = (Vec::new(), Vec::new(), coded.slice().header);
+        // An echo waits while either end executes or commits a block, which takes longer the larger blocks are.
+        let margin = Duration::from_micros(cx.chain.scaled(cx.timing.echo_margin.as_micros() as u64));
         for Hand { relay, pieces, at } in self.hands(cx, peers, &dealt, gone_by) {
             if relay == cx.me {
                 ours.extend(pieces.iter().map(|&index| coded.piece(index)));
@@ -114,7 +116,7 @@ impl Dealer {
             }
             let echoed = Vec::from_iter(pieces.iter().copied().filter(|&it| echoed_piece(&header, it) == it));
             if let Some(round_trip) = peers.presence().round_trip(relay).filter(|_| !echoed.is_empty()) {
-                echoes.push(Echo::new(relay, echoed, at + round_trip + cx.timing.echo_margin));
+                echoes.push(Echo::new(relay, echoed, at + round_trip + margin));
             }
             let message = |index: &usize| Message::Relay {
                 piece: Box::new(coded.piece(*index)),
