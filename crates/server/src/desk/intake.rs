@@ -27,6 +27,11 @@ const MAX_GAP: Duration = Duration::from_millis(10);
 /// A smaller batch is checked sooner than another thread is woken and has warmed its caches.
 const LEAST_HANDED_OVER: usize = 256;
 
+/// Checking pauses this long for each transfer that is told "busy". Clients send those again, so without a pause their retries
+/// would grow until they took the core thread's time from the blocks.
+const PAUSE_PER_REFUSAL: Duration = Duration::from_micros(20);
+const LONGEST_PAUSE: Duration = Duration::from_millis(50);
+
 /// The threads that check merchants' large batches.
 pub(crate) struct Checkers {
     pub(crate) pool: Handle,
@@ -41,12 +46,20 @@ pub(super) struct Intake {
     tickets: Mutex<HashMap<u64, Vec<Waiter>>>,
     /// Until then no transfer gains by going on sooner.
     unhurried_until: Mutex<Instant>,
+    paused_until: Mutex<Instant>,
 }
 
 impl Intake {
     pub(super) fn new(node: Arc<Service>) -> Self {
         let (turns, next_ticket, tickets) = Default::default();
-        Self { node, turns, next_ticket, tickets, unhurried_until: Instant::now().into() }
+        Self {
+            node,
+            turns,
+            next_ticket,
+            tickets,
+            unhurried_until: Instant::now().into(),
+            paused_until: Instant::now().into(),
+        }
     }
 
     /// Checks all that comes to `queue`: on this thread, unless there are `checkers`.
@@ -61,6 +74,10 @@ impl Intake {
                     () = sleep_until(due.into()) => {}
                     () = self.turns.filled(queue) => {}
                 }
+            }
+            let paused_until = *self.paused_until.lock();
+            if Instant::now() < paused_until {
+                sleep_until(paused_until.into()).await;
             }
             // Transfers stay in their queues until a thread is free, so that a better standing can still overtake them.
             let thread = idle.clone().acquire_owned().await;
@@ -96,6 +113,13 @@ impl Intake {
     /// Those who wait for the verdicts on this batch.
     pub(super) fn redeem(&self, ticket: u64) -> Vec<Waiter> {
         self.tickets.lock().remove(&ticket).unwrap_or_default()
+    }
+
+    /// The machine had no room for so many transfers.
+    pub(super) fn on_refused(&self, count: usize) {
+        let mut paused_until = self.paused_until.lock();
+        let now = Instant::now();
+        *paused_until = (now.max(*paused_until) + PAUSE_PER_REFUSAL * count as u32).min(now + LONGEST_PAUSE);
     }
 
     /// Lets batches grow until then.

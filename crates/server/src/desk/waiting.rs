@@ -39,8 +39,9 @@ pub(super) async fn serve(intake: Arc<Intake>, mut notices: Notices) {
             notice = notices.recv() => match notice {
                 Some(Notice::Admitted { ticket, verdicts, unhurried_until }) => {
                     let waiters = intake.redeem(ticket);
-                    let is_busy = verdicts.iter().any(|verdict| matches!(verdict, Admission::Busy { .. }));
-                    intake.take_time(if is_busy { Instant::now() + BUSY_FOR } else { unhurried_until });
+                    let busy = verdicts.iter().filter(|verdict| matches!(verdict, Admission::Busy { .. })).count();
+                    intake.on_refused(busy);
+                    intake.take_time(if busy > 0 { Instant::now() + BUSY_FOR } else { unhurried_until });
                     waiting.judge(waiters.into_iter().zip(verdicts));
                 }
                 Some(Notice::Final { block, proof, at }) => {
