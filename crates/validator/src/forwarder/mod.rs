@@ -15,7 +15,7 @@ use tidewater_chain::{
 use tidewater_ledger::{Forwarded, Ledger};
 
 use self::courier::Courier;
-use self::outbox::Outbox;
+use self::outbox::{Outbox, WARMED_AT_ONCE};
 use crate::context::Context;
 use crate::message::TRANSFERS_PER_MESSAGE;
 use crate::peers::Peers;
@@ -65,11 +65,22 @@ impl Forwarder {
         batch: &Batch,
     ) -> Vec<Admission> {
         let sizes = (cx.full_block(), (block_limit / self.validators).max(TRANSFERS_PER_MESSAGE));
-        ledger.warm(batch.transfers().iter().map(|transfer| &transfer.payment));
-        self.outbox.warm(batch);
+        let parts = batch.ids().chunks(WARMED_AT_ONCE).zip(batch.transfers().chunks(WARMED_AT_ONCE));
+        parts.flat_map(|part| self.admit_part(cx, ledger, sizes, part)).collect()
+    }
+
+    fn admit_part(
+        &mut self,
+        cx: &Context,
+        ledger: &Ledger,
+        sizes: (usize, usize),
+        (ids, transfers): (&[TransferId], &[Transfer]),
+    ) -> Vec<Admission> {
+        ledger.warm(transfers.iter().map(|transfer| &transfer.payment));
+        self.outbox.warm(ids, transfers);
         let judge =
             |(id, transfer): (_, &Transfer)| Admission::regardless_of_funds(ledger, id, &transfer.payment);
-        let verdicts = Vec::from_iter(batch.iter().map(judge));
+        let verdicts = Vec::from_iter(ids.iter().zip(transfers).map(judge));
         let admit = |((id, transfer), verdict): ((&TransferId, &Transfer), Option<Admission>)| {
             let (payment, height) = (&transfer.payment, ledger.tip().height);
             if let Some(verdict) = verdict {
@@ -88,7 +99,7 @@ impl Forwarder {
                 Admission::Pending
             }
         };
-        batch.iter().zip(verdicts).map(admit).collect()
+        ids.iter().zip(transfers).zip(verdicts).map(admit).collect()
     }
 
     /// A block of `slot` holds these transfers.

@@ -12,7 +12,7 @@ use std::ops::Range;
 
 use foldhash::fast::FixedState;
 use indexmap::IndexMap;
-use tidewater_chain::{Address, Batch, Block, Height, Payment, Slot, Transfer, TransferId, Window};
+use tidewater_chain::{Address, Block, Height, Payment, Slot, Transfer, TransferId, Window};
 use tidewater_ledger::{Ledger, Promised, Rejection};
 
 use crate::Time;
@@ -21,8 +21,12 @@ use crate::policy::forwarder::{
     WAITING_BLOCKS,
 };
 
-/// So many final transfers are forgotten together, so that the cache misses of their senders overlap.
-const REMOVED_AT_ONCE: usize = 64;
+/// So many transfers are looked up together. Their cache misses overlap, and what those bring stays in the nearest cache.
+pub(super) const WARMED_AT_ONCE: usize = 64;
+
+/// Of a backlog, one transfer in so many is held against each block's balances, and the rest only if one of those fails.
+/// Judging all would take the time in which the backlog could be paid.
+const SAMPLED_ONE_IN: Height = 16;
 
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]
 enum Stage {
@@ -157,10 +161,10 @@ impl Outbox {
             && (!self.is_congested(now) || fits(unsent.min(self.tally.waiting), small_room))
     }
 
-    /// Gets ready to be asked about each of `batch`.
-    pub(super) fn warm(&self, batch: &Batch) {
-        black_box(self.places_of(batch.ids()));
-        self.tally.warm(batch.transfers().iter().map(|transfer| &transfer.payment.sender));
+    /// Gets ready to be asked about each of these.
+    pub(super) fn warm(&self, ids: &[TransferId], transfers: &[Transfer]) {
+        black_box(self.places_of(ids));
+        self.tally.warm(transfers.iter().map(|transfer| &transfer.payment.sender));
     }
 
     /// Where those of `ids` are that are here. Looking them all up first lets the cache misses overlap.
@@ -269,21 +273,36 @@ impl Outbox {
 
     /// Holds the transfers up for review against the final state, and moves on to the next ones. Returns the expired.
     pub(super) fn review(&mut self, ledger: &Ledger) -> Vec<TransferId> {
-        let (mut expired, places, height) = (Vec::new(), self.up_for_review(), ledger.tip().height);
+        let (places, height) = (self.up_for_review(), ledger.tip().height);
         self.reviewed_from = places.start;
-        let due = self.pending[places.clone()]
-            .values()
-            .filter(|it| it.stage == Stage::Waiting && it.judged_at < height);
-        ledger.warm(due.map(|pending| &pending.transfer.payment));
-        for place in places.rev() {
-            let Some((&id, pending)) = self.pending.get_index_mut(place) else { continue };
-            let payment = pending.transfer.payment;
-            if payment.expires <= height {
-                expired.push(id);
-                self.remove(&id);
-            } else if pending.stage == Stage::Waiting
-                && std::mem::replace(&mut pending.judged_at, height) < height
-            {
+        let one_in = if self.tally.waiting > REVIEWED_AT_ONCE { SAMPLED_ONE_IN } else { 1 };
+        let (mut expired, mut sample, mut rest) = (Vec::new(), Vec::new(), Vec::new());
+        for (place, (id, pending)) in places.clone().zip(&self.pending[places]).rev() {
+            if pending.transfer.payment.expires <= height {
+                expired.push(*id);
+            } else if pending.stage == Stage::Waiting && pending.judged_at < height {
+                // Each has its turn once in so many blocks, and their turns are spread out.
+                let turn = |height: Height| (height + Height::from(id.0[0])) / one_in;
+                if turn(pending.judged_at) < turn(height) { &mut sample } else { &mut rest }.push(place);
+            }
+        }
+        if self.judge(ledger, &sample) {
+            self.judge(ledger, &rest);
+        }
+        expired.iter().for_each(|id| _ = self.remove(id));
+        expired
+    }
+
+    /// Asks the ledger about the waiting transfers at these places, and says whether any is unpayable.
+    fn judge(&mut self, ledger: &Ledger, places: &[usize]) -> bool {
+        let waiting = self.tally.waiting;
+        for places in places.chunks(WARMED_AT_ONCE) {
+            let payments = || places.iter().map(|&place| &self.pending[place].transfer.payment);
+            ledger.warm(payments());
+            self.tally.warm(payments().map(|payment| &payment.sender));
+            for &place in places {
+                self.pending[place].judged_at = ledger.tip().height;
+                let payment = self.pending[place].transfer.payment;
                 let (count, sum) = self.promised_by(&payment.sender);
                 if ledger.check_funds_among(&payment, (count - 1, sum - u128::from(payment.amount))).is_err()
                 {
@@ -291,7 +310,7 @@ impl Outbox {
                 }
             }
         }
-        expired
+        self.tally.waiting < waiting
     }
 
     fn up_for_review(&self) -> Range<usize> {
@@ -307,7 +326,7 @@ impl Outbox {
         // From the end down, so that no removal moves one that is yet to go.
         places.sort_unstable_by_key(|&place| Reverse(place));
         places.dedup();
-        for places in places.chunks(REMOVED_AT_ONCE) {
+        for places in places.chunks(WARMED_AT_ONCE) {
             let removed = places.iter().filter_map(|&place| self.pending.swap_remove_index(place));
             let removed =
                 Vec::from_iter(removed.map(|(_, pending)| (pending.transfer.payment, pending.stage)));
