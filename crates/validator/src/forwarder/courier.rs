@@ -9,7 +9,7 @@ use std::iter::from_fn;
 use std::ops::RangeInclusive;
 use std::time::Duration;
 
-use tidewater_chain::{TransferId, ValidatorId};
+use tidewater_chain::{DEFAULT_BLOCK_LIMIT, TransferId, ValidatorId};
 
 use super::unsent::Unsent;
 use crate::Time;
@@ -33,6 +33,8 @@ struct Line {
     in_flight: usize,
     given: usize,
     earned: usize,
+    /// The bound on those two together.
+    most: usize,
     paused_until: Time,
     /// The latest `expected_at` of a datagram that has been answered.
     answered_up_to: Time,
@@ -44,8 +46,8 @@ struct Line {
 }
 
 impl Line {
-    fn credit_left(&self, most: usize) -> usize {
-        let left = (self.given + self.earned).min(most).saturating_sub(self.in_flight);
+    fn credit_left(&self) -> usize {
+        let left = (self.given + self.earned).min(self.most).saturating_sub(self.in_flight);
         left.max(self.owes_try.into())
     }
 }
@@ -100,19 +102,22 @@ impl Courier {
 
     /// Sends to `leader` from now on, with at least this `credit` beside what we earn. What the last one has not answered is missed, like all
     /// else that it has left out, when its window is over.
-    pub(super) fn aim(&mut self, leader: ValidatorId, credit: usize) {
+    pub(super) fn aim(&mut self, leader: ValidatorId, credit: usize, round_trip: Duration) {
         if self.line.leader != Some(leader) {
             self.line = Line { leader: Some(leader), ..Line::default() };
         }
         self.line.given = self.line.given.max(credit);
+        // More than full blocks take in a round trip would only wait where the leader has yet to see it.
+        let slots = (round_trip + self.answer_wait + self.timing.jitter).div_duration_f64(self.timing.slot);
+        self.line.most =
+            ((self.full_block as f64 * slots) as usize).max(DEFAULT_BLOCK_LIMIT).min(self.full_block);
     }
 
     /// When there is next something to send.
     pub(super) fn deadline(&self) -> Option<Time> {
         let Line { leader, paused_until, .. } = self.line;
         let due = if self.unsent.len() >= TRANSFERS_PER_MESSAGE { Time::ZERO } else { self.gap_until };
-        let blocked =
-            self.unsent.len() == 0 || (leader.is_some() && self.line.credit_left(self.full_block) == 0);
+        let blocked = self.unsent.len() == 0 || (leader.is_some() && self.line.credit_left() == 0);
         (!blocked).then(|| due.max(paused_until))
     }
 
@@ -127,7 +132,7 @@ impl Courier {
         let ripe = if now >= self.gap_until { waiting } else { waiting - waiting % TRANSFERS_PER_MESSAGE };
         self.gap_until = now + self.answer_wait.min(self.timing.tick / 2);
         // Credit may be overdrawn to fill a datagram, or each answer would set off one as empty as the last.
-        let left = self.line.credit_left(self.full_block);
+        let left = self.line.credit_left();
         let count = ripe.min(left.next_multiple_of(TRANSFERS_PER_MESSAGE)).min(MAX_AT_ONCE);
         from_fn(|| self.unsent.pop_if(|_| true)).take(count).collect()
     }

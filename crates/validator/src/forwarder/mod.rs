@@ -175,7 +175,9 @@ impl Forwarder {
         );
         let credit = inflow.clamp(usual, usual + steepest_rise) + TRANSFERS_PER_MESSAGE;
         // Nothing is unanswered when we lead ourselves, so little credit would only cut a backlog into crumbs.
-        self.courier.aim(cx.leader(window), if cx.leader(window) == cx.me { MAX_AT_ONCE } else { credit });
+        let leader = cx.leader(window);
+        let credit = if leader == cx.me { MAX_AT_ONCE } else { credit };
+        self.courier.aim(leader, credit, view.peers.one_way(cx, leader) * 2);
         window
     }
 
