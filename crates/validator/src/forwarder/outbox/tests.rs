@@ -147,3 +147,16 @@ fn a_leap_keeps_the_transfers_that_can_still_be_paid() {
     assert_eq!((desk.missing(), desk.outbox.promised_by(&paid.payment.sender).1), (3, 3));
     assert_eq!(desk.outbox.review(&desk.ledger), []);
 }
+
+#[test]
+fn a_backlog_is_judged_a_sample_at_a_time_and_each_transfer_has_its_turn() {
+    let mut desk = Desk::new();
+    desk.submit(2 * REVIEWED_AT_ONCE, 1, 100);
+    let judged = |desk: &Desk| desk.outbox.pending.values().filter(|it| it.judged_at > 0).count();
+    for blocks in 1..=SAMPLED_ONE_IN as usize {
+        desk.pay_elsewhere([2, 1], LEAST);
+        desk.review_all();
+        assert!(judged(&desk) <= desk.outbox.len() * (blocks + 1) / SAMPLED_ONE_IN as usize);
+    }
+    assert_eq!(judged(&desk), desk.outbox.len());
+}
