@@ -137,6 +137,7 @@ A page called *attacked* tells of an attempt to break a design, and is listed af
 - [Getting a transfer to the leader](forwarding.md): aiming at the right leader, and pacing; partly *replaced*
 - [The block limit as a parameter](block-limit.md): what stood in the way of 100,000
 - [Latency, the leader's core thread, and the generator](latency-and-the-leader.md): small gains, two misses, and a collapse at 200,000 a second
+- [A leader that is short of processor](busy-leaders.md): threads for its checks, its measured speed, and what a backlog cost the forwarders
 - [Forwarding that does not multiply](late-is-not-lost.md): fewer answers, and late is not lost
 - [What to do with a transfer that can no longer be paid](unpayable.md): why none is kept in case the funds return
 - [Leaders that were buried, and leaders that starved](starved-leaders.md): credit, and who is told "busy"

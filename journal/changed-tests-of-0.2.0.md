@@ -108,7 +108,7 @@ It also listed every test function that is gone, and every assertion and `#[igno
 | Restarts: a leader that is back from a pause | Stricter than an expected failure. But nothing runs `--ignored`, so 22 of its 24 seeds are played only by hand |
 | Restarts: `second_word`; the oracle's excuse | Stricter. The oracle takes the window from the validator's own record, so a record that claimed too much would excuse itself, as far as the old excuse did or further |
 | Restarts: liars withhold pre-votes; twins | As strict. The scripted attacks' `withhold` drops sums of pre-votes as it drops certificates. The twins' change is in the validator, behind `share_key`, which only the tests' liars call |
-| Lanes: the floor's order, and `Rest` | The tests went with their mechanism, and the two on closing have the same cases. **No unit test replaces `endless_newcomers_starve_nobody`,** or the bound on what doubtful checks may cost. `crowd` and `floods` try those from outside |
+| Lanes: the floor's order, and `Rest` | The tests went with their mechanism, and the two on closing have the same cases. `endless_newcomers_starve_nobody` is written anew for lanes (not yet reviewed). **No unit test replaces** the bound on what doubtful checks may cost. `crowd` and `floods` try those from outside |
 | Lanes: bugs 140 and 142; the merchant's one batch; the ban's pong | Stricter: at most 1,000 of 8,000 may overtake, on real threads; one batch for twelve; one more assertion |
 | Clients: the TypeScript liar | As strict: its answer is still just over the client's limit |
 | Intake: a repeat is taken twice | **It asks less, by design.** A repeat now costs the leader a place in its queue and a trial, and no test bounds that cost |

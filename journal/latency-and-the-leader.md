@@ -61,7 +61,7 @@ On the starved host the processors waited 60 to 296 s in a run, against under 1 
 
 **They show a collapse, which the starving only set off.** One to two million transfers were sent again, and the inbox dropped tens of thousands of live messages, which share a queue with pieces.
 We think that the API's one thread had been limiting what a leader was offered. Now each forwarder may have a whole block on its way, and nothing tells it that the leader's core thread is behind.
-All this was before the new congestion control. Next: bound that credit by what the leader's core takes in, and serve pieces before forwards.
+All this was before the new congestion control. Next: bound that credit by what the leader's core takes in, and serve pieces before forwards. [That was done](busy-leaders.md), and was the smaller part.
 
 ## The generator
 

@@ -185,6 +185,32 @@ mod tests {
     }
 
     #[tokio::test]
+    async fn endless_newcomers_starve_nobody() {
+        /// Each asks once, and is followed by a new connection.
+        fn come(lanes: Lanes, served: Arc<AtomicUsize>) {
+            lanes.runtime(Lane::Crowd).clone().spawn(async move {
+                let _ = lanes.begin(Lane::Crowd).await;
+                served.fetch_add(1, Relaxed);
+                come(lanes, served);
+            });
+        }
+        const AT_ONCE: usize = 100;
+        let (mut threads, served) = (Threads::default(), Arc::<AtomicUsize>::default());
+        let lanes = threads.start_lanes(&Arc::default()).unwrap();
+        let regular = lanes.runtime(Lane::Crowd).clone().spawn(async move {
+            (0..AT_ONCE).for_each(|_| come(lanes.clone(), served.clone()));
+            for _ in 0..20 {
+                let before = served.load(Relaxed);
+                let _ = lanes.begin(Lane::Crowd).await;
+                let ahead = served.load(Relaxed) - before;
+                assert!(ahead < 2 * AT_ONCE, "an old connection waits for {ahead} newcomers");
+            }
+            served.load(Relaxed)
+        });
+        assert!(regular.await.unwrap() > AT_ONCE, "the newcomers were starved");
+    }
+
+    #[tokio::test]
     async fn a_request_that_waited_long_to_begin_is_busy() {
         let mut threads = Threads::default();
         let lanes = threads.start_lanes(&Arc::default()).unwrap();

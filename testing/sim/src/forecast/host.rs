@@ -308,6 +308,7 @@ impl<'a> Host<'a> {
             Command::Run(job) => match job.lane() {
                 Lane::Votes => process.votes = self.run(process, job, process.votes.max(now)),
                 Lane::Slices => process.slices = self.run(process, job, process.slices.max(now)),
+                // A worker stands for a core here, so these lanes share them.
                 Lane::Intake | Lane::Workers | Lane::Background | Lane::Snapshots => {
                     process.jobs.push(job);
                     self.work(process, now);
