@@ -4,7 +4,7 @@ Two signs pointed at the leader. Five validators with a limit of 100,000 [collap
 And among 1,200 on machines without AVX-512, 32,000/s had a p99 of 1,998 ms with two workers and 1,042 with four, though the machines were about half idle.
 **Five now carry 200,000/s. More load than their machine can take still lowers what they carry.**
 
-All runs of five are `bench-large-blocks` with another load, on 32 virtual EPYC cores without AVX-512, which the load generator shares. Each pair of builds ran alternately, three times.
+All runs of five are `bench-large-blocks`, mostly with another load, on 32 virtual EPYC cores without AVX-512, which the load generator shares. Each pair of builds ran alternately, three times.
 
 ## At 200,000 a second
 
@@ -20,8 +20,10 @@ Three changes were measured together, and not one by one.
 |---|---|---|---|
 | before, for 8 s | **never:** it carried 86,484/s | 479 | 476 |
 | after, for 8 s | 471 | 476 | 472 |
+| the scenario as it is, on 9bbb2ca6 | **never:** it carried 88,702/s | 482 | 480 |
+| the same with all on this page, and faster signatures | 468 | 459 | 457 |
 
-So earlier work had already brought the good runs from 1,367 to under 500. These changes can claim only the run that collapsed, and one in three proves little. They have not run among 1,200.
+So earlier work had already brought the good runs from 1,367 to under 500. Both collapses came in a fresh machine's first run, when its memory had never been touched, and the new code never ran first. So it is not shown that these changes prevent them. They have not run among 1,200.
 
 ## At 330,000 a second
 
