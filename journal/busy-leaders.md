@@ -73,3 +73,4 @@ That points to the leader's checks for 15 ms and the API for 7, but it is anothe
 - The forecast of 150 at 48,000/s gave 524 / 792 for 10 s before these changes, none of which is aimed at it. The aim of 510 / 790 is still missed.
 - At 57,000/s with 60 clients it gives 530 / 794, so a calm chain needs no other order in its queue. Forwarders still get equal turns: [two steps towards oldest first](a-fifth-dies.md#what-was-tried) gained nothing.
 - The forecast's costs were not measured again, and its leader still checks on its workers.
+- `overspender` misses its limit of 30 MB of growth: 35 before these changes, 43 with the first three, and 38 and 31 with all. The last of those runs also skipped a window, on four cores that it shared with two other runs. Neither was looked into.
