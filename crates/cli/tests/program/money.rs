@@ -6,7 +6,7 @@ use crate::common::{Folder, free_ports};
 fn money_is_minted_paid_with_a_fee_and_burned_and_the_statements_add_up() {
     let (folder, port) = (Folder::new(), free_ports(2));
     let [bank, till, shop] = ["bank", "till", "shop"].map(|name| folder.account(name));
-    folder.fails(&format!("devnet --dir . --api-port {port} --fee 3"), &["max_fee"]);
+    folder.fails(&format!("devnet --dir . --validators 1 --api-port {port} --fee 3"), &["max_fee"]);
     let rules = format!(
         "--fee 3 --max-fee 9 --fee-account {till} --issuer {bank} --max-supply 2000005000 --currency USD --decimals 2"
     );
