@@ -33,4 +33,4 @@ The lab's first two runs ended on the same mistake of mine, in two places: each 
 Among 150 real validators, the audit did not ask a newcomer for old blocks, and the checker rightly called the record incomplete. In small runs a sample had always happened to see it starting.
 
 Two runs of `bench-change` beside other work (load average over 250 on 32 cores) lost 784,916 and 717,590 of 2.2 million transfers. In both, latency ran away 10 to 14 s in, long before the first boundary. In the second, 169 of 268 blocks were throttled,
-with workers behind and queues standing, and lives of 15 blocks then ran out. A 35 s run of the same build, window and first change was calm a minute later. So I blame the machine, but the like onset is unexplained, and the whole scenario needs an idle one.
+with workers behind and queues standing, and lives of 15 blocks then ran out. A 35 s run of the same build, window and first change was calm a minute later. A third whole run, as the load average fell to 54, answered everything but missed the target, with 1,588 ms: the worst seconds at its three boundaries had a p99 of 1,837, 1,117 and 919 ms. I blame the machine, but only a run on an idle one can show that.
