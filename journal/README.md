@@ -149,6 +149,7 @@ A page called *attacked* tells of an attempt to break a design, and is listed af
 - [Flow control from validators' own queues](flow-control.md): how large a block may be, and fixed deadlines; partly *replaced*
 - [Making overload level off](levelling-off.md): seeing queues that are outside the process; *replaced*
 - [Congestion control](congestion-control.md): measuring what links lose and deliver, with no setting
+- [Congestion control, after 1,200 real validators](congestion-among-many.md): bursts, a backlog that skips hid, and a brake that wasted the line
 - [What an absent fifth costs the rest](sending-to-the-dead.md): no pieces for the dead, no hopeless votes to all, and a floor for small stakes
 - [One skipped window must not cost the next](skips-that-spread.md): checks that nobody needed, and a way to check less that we did not take
 - [A leader's core thread must not wait for checks](starved-cores.md): why blocks were half empty on busy machines

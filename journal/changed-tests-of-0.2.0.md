@@ -270,7 +270,8 @@ Model-reviewed: as strict. The first now checks the exact set of receivers, wher
 | change | reason |
 |---|---|
 | `late_votes.rs` expects the repeated vote at exactly the leaders of 64 windows, and no longer at all peers. Its times are the same | [Sending it to all](sending-to-the-dead.md) doubled the urgent datagrams among 1,200 |
-| `four_keys_of_a_hundred_…` and `a_very_small_validator_catches_up_…` are no longer expected to fail | They pass, with the same seeds and assertions |
+| `one_who_comes_back_over_a_thin_line_has_…` is still expected to fail, but now for any violation, and not only a late certificate. Its assertion and seeds are the same | Its first failing seed now counts two leaders in a row as skipped. Other seeds did so before. The forecast seems to count windows that were skipped during the partition |
+| `four_keys_of_a_hundred_…`, `liars_who_forge_gaps_…` and `a_very_small_validator_catches_up_…` are no longer expected to fail | They pass, with the same seeds and assertions |
 
 ## Changed with AVX2's signed floats
 

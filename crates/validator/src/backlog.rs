@@ -17,6 +17,10 @@ const CHECKED_AT_ONCE: [usize; 2] = [16, 2048];
 struct Lap {
     since: Time,
     done: usize,
+    /// The work that notarizations made needless.
+    spared: usize,
+    /// The longest that a job has waited.
+    longest_wait: Duration,
     /// For how long no job was waiting.
     rested: Duration,
     /// A block was notarized before our checks of it were done.
@@ -30,8 +34,8 @@ pub(crate) struct Pace {
     pub(crate) per_s: f64,
     /// The same for each second in which they had any. They can do at least that.
     pub(crate) busy_per_s: f64,
-    /// The same over the last few laps in which they had no rest, if a job has waited long. That is all that they can do,
-    /// whoever sent the work and however it was timed. Workers that merely stumbled have rested.
+    /// The same over the last few laps in which they had little rest, if a job has waited long. That is all that they can do,
+    /// whoever sent the work. Only here does spared work count, for a block may be as large as we get through in either way.
     pub(crate) utmost_per_s: Option<f64>,
 }
 
@@ -43,7 +47,7 @@ pub(crate) struct Backlog {
     /// When a job last ended.
     ended_at: Time,
     lap: Lap,
-    /// The work done a second in the last laps without rest, the latest first.
+    /// The work done a second in the last laps with little rest, the latest first.
     restless: VecDeque<f64>,
     was_spared_last_lap: bool,
     /// How many transfers a slot the workers get through, once that has been measured.
@@ -70,20 +74,20 @@ impl Backlog {
     }
 
     pub(crate) fn on_done(&mut self, now: Time, source: Option<Source>) {
-        self.ended_at = now;
+        self.on_end(now);
         let place = self.waiting.iter().position(|&(_, it, _)| it == source);
         self.lap.done += place.and_then(|place| self.waiting.remove(place)).map_or(0, |(.., work)| work);
     }
 
-    /// What others have done for us counts as done, for a block may be as large as we can get through in either way.
     pub(crate) fn on_spared(&mut self, source: Source) {
-        self.lap.done += self.waiting.iter().filter(|it| it.1 == Some(source)).map(|it| it.2).sum::<usize>();
+        self.lap.spared +=
+            self.waiting.iter().filter(|it| it.1 == Some(source)).map(|it| it.2).sum::<usize>();
         self.lap.was_spared = true;
     }
 
     pub(crate) fn on_cancelled(&mut self, now: Time, source: Source) {
         self.count_rest(now);
-        self.ended_at = now;
+        self.on_end(now);
         self.waiting.retain(|it| it.1 != Some(source));
     }
 
@@ -108,6 +112,11 @@ impl Backlog {
         self.waiting.is_empty()
     }
 
+    fn on_end(&mut self, now: Time) {
+        self.ended_at = now;
+        self.lap.longest_wait = self.lap.longest_wait.max(now.saturating_since(self.oldest().unwrap_or(now)));
+    }
+
     fn count_rest(&mut self, now: Time) {
         if self.waiting.is_empty() {
             self.lap.rested += now.saturating_since(self.ended_at.max(self.lap.since));
@@ -121,11 +130,14 @@ impl Backlog {
         self.was_spared_last_lap = lap.was_spared;
         // Where the chain waits for our checks, a slot's lateness is all that the timeouts allow, and too late to report.
         let behind = if lap.was_spared { timing.slot } else { timing.behind };
-        let is_behind = self.oldest().is_some_and(|begun| now >= begun + behind);
-        let (took, has_rested) = (now - lap.since, !lap.rested.is_zero());
-        let [per_s, busy_per_s] = [took, took.saturating_sub(lap.rested)]
-            .map(|it| lap.done as f64 / it.as_secs_f64().max(f64::EPSILON));
-        self.restless.push_front(per_s);
+        // A skip or a notarization cancels the backlog, so neither an empty queue nor a short rest shows that there was none.
+        let is_behind = lap.longest_wait >= behind.max(timing.patience)
+            || (lap.rested.is_zero() && self.oldest().is_some_and(|begun| now >= begun + behind));
+        let took = now - lap.since;
+        let (busy, has_rested) = (took.saturating_sub(lap.rested), lap.rested > took / 4);
+        let rate = |work: usize, time: Duration| work as f64 / time.as_secs_f64().max(f64::EPSILON);
+        let (per_s, busy_per_s) = (rate(lap.done, took), rate(lap.done, busy));
+        self.restless.push_front(rate(lap.done + lap.spared, busy));
         self.restless.truncate(if has_rested { 0 } else { RESTLESS_LAPS });
         let mean = self.restless.iter().sum::<f64>() / self.restless.len() as f64;
         Pace { per_s, busy_per_s, utmost_per_s: (is_behind && !has_rested).then_some(mean) }

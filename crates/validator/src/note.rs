@@ -87,7 +87,7 @@ counters! {
     CongestionFromLateLoss "congestion_from_late_loss" "Congestions that began with some loss while a block was late.",
     CongestionFromHeavyLoss "congestion_from_heavy_loss" "Congestions that began with heavy loss.",
     SlotsBrakedByStall "slots_braked_by_stall" "Slots in which we lowered our capacity because nothing was becoming final.",
-    SlotsWorkersBehind "slots_workers_behind" "Slots in which our workers had no rest and an overdue job, so that their speed became our capacity.",
+    SlotsWorkersBehind "slots_workers_behind" "Slots in which our workers had little rest and an overdue job, so that their speed became our capacity.",
     SlotsDiskBehind "slots_disk_behind" "Slots in which we lowered our capacity because a vote was waiting for the disk.",
     BlockBytes "block_bytes" "Bytes of transfers in the blocks that we led.",
     LeaderBytes "leader_bytes" "Bytes of pieces that we sent to relays as leader.",

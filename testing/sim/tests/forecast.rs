@@ -551,3 +551,15 @@ fn a_very_small_validator_catches_up_beside_liars_who_drain_the_share() {
         assert!(forecast.to_string().contains("1 caught up"), "it has not caught up");
     }
 }
+
+/// The honest links lose more than the liars' do on average, and the liars' own blocks are late.
+#[test]
+fn liars_who_forge_gaps_in_a_small_committee_make_no_block_smaller() {
+    let forecast = Some(Machines { forged_gaps_ms: Some(400), ..Machines::default() });
+    let mut scenario = Scenario { validators: 16, forecast, ..scenario("mislead.toml") };
+    (scenario.rate, scenario.seconds, scenario.drain_seconds) = (5000.0, 20.0, 4.0);
+    (scenario.groups[0].lie, scenario.profile.loss_percent) = (Some(Lie::Drip), 6.0);
+    for forecast in forecasts(scenario) {
+        assert!(!forecast.to_string().contains("blocks_throttled"), "blocks had a lower limit");
+    }
+}

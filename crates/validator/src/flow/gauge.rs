@@ -37,13 +37,25 @@ pub(super) struct Gauge {
     /// The peers, by falling `usual_square`.
     worst_first: Vec<ValidatorId>,
     read_at: Time,
+    presumed_loss: f32,
 }
 
 impl Gauge {
+    /// A gauge that takes links to lose this much usually, until it has learned what they do.
+    pub(super) fn presuming(presumed_loss: f32) -> Self {
+        Self { presumed_loss, ..Self::default() }
+    }
+
+    /// Has new links start from what the median link of `other` usually loses, beyond what that presumed.
+    pub(super) fn learn_from(&mut self, other: &Self) {
+        let middle = other.worst_first.get(other.links.len() / 2).map(|&peer| other.links[usize::from(peer)]);
+        self.presumed_loss = middle.map_or(0.0, |it| it.usual_loss - other.presumed_loss).max(0.0);
+    }
+
     pub(super) fn note(&mut self, Delivery { peer, arrived, lost }: Delivery) {
         while self.links.len() <= peer.into() {
             self.worst_first.push(self.links.len() as ValidatorId);
-            self.links.push(Link::default());
+            self.links.push(Link { usual_loss: self.presumed_loss, ..Link::default() });
         }
         let link = &mut self.links[usize::from(peer)];
         link.arrived += arrived as f32;

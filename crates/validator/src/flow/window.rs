@@ -86,8 +86,7 @@ impl CongestionWindow {
         }
         self.congested_at = Some(now);
         let share = if is_harmful { (1.0 - BRAKING * loss).max(1.0 / 8.0) } else { 1.0 - loss };
-        self.brake =
-            self.brake.min(self.capacity.min(offered.max(self.usual)) * share).max(LEAST_CAPACITY / 2.0);
+        self.brake = self.brake.min(self.capacity.min(offered.max(self.usual)) * share).max(LEAST_CAPACITY);
     }
 
     /// To be called in each slot of a stall, whatever its cause.
