@@ -188,6 +188,25 @@ fn new_keys_take_over_their_members_files_as_they_are() {
     check_all_blocks(&mut world, 4);
 }
 
+/// Every member has new keys, and a copy of its files in which a cell is spoilt. Under load, none has read its copy yet.
+#[test]
+fn nobody_is_released_on_copies_that_have_not_been_read() {
+    let mut world = World::archived(&[1; 3], &BLOCKS);
+    world.change((0..3).map(|it| Change::ReplaceKeys { member: it.into(), entry: entry(it + 3) }).collect());
+    world.run_for(3.0);
+    for id in 3..6 {
+        world.members[id].disk.files = world.members[id - 3].disk.files.clone();
+        world.members[id].disk.files.get_mut(&0).unwrap()[0] ^= 1;
+        world.members[id].outlook.is_swamped = true;
+        world.start(id);
+    }
+    world.run_for(10.0);
+    assert!(!world.stock(0).is_released(), "the only sound shares may be switched off");
+    (3..6).for_each(|id| world.members[id].outlook.is_swamped = false);
+    run_until_released(&mut world, 0..3);
+    check_all_blocks(&mut world, 3);
+}
+
 #[test]
 fn a_lost_disk_of_inherited_shares_is_remade_with_gifts() {
     let mut world = World::archived(&[1; 20], &[6_000; 64]);
