@@ -254,7 +254,7 @@ Model-reviewed: every bound is stricter. Four workers are **an easier setting** 
 
 ## Changed with the mends of disk faults and long stretches
 
-Not yet reviewed.
+The verdicts in the second table are model-labelled, by a reader who wrote none of these changes.
 
 | change | reason |
 |---|---|
@@ -262,6 +262,14 @@ Not yet reviewed.
 | `a_leader_whose_ledger_stays_far_behind_…` makes one more call, and `those_who_have_moved_find_each_other_…` waits for the new address in the file | The lag is now an input, and the file now holds every peer. Their assertions are the same |
 | `nor_does_a_damaged_entry_of_a_block` expects the log to be anchored | It asserted the known issue. A new test shows that a damaged copy of the same length is not anchored |
 | **Less strict:** the three tests of committing a long stretch excuse a slot of the cut-off validator that the observer had voted to skip before the heal | In seeds 2 and 4 of the two minutes, its next window was skipped ahead while it really was cut off. No mend could pass those. The other six seeds failed before the mend, and pass without the excuse |
+
+| change | verdict |
+|---|---|
+| The straggler's 6.4 s | As strict, for it still has both sides of the limit. The rule itself trusts an anchor more often |
+| The lagging leader; the moved validators | As strict. The second is more exact, for the file now exists before anyone has moved |
+| `nor_does_a_damaged_entry_of_a_block` | **The old test was wrong:** it required what an expected failure called a fault. The vote and the fence are asserted as before |
+| The stretches of one and of four minutes | **Loosened for no reason, and undone.** The first passed before. All their nine runs pass with the old assertion, which is back |
+| The stretch of two minutes | **The old test was wrong in seeds 2 and 4.** It is about what committing costs. But all three other honest validators had voted to skip slots 377 to 380, and 353 to 356, while their leader was cut off and before anything was committed. **The excuse was too wide.** It now covers only those two seeds, one window, and slots that all three had voted to skip. The other six seeds have the old assertion |
 
 ## Changed with what an absent fifth costs
 
