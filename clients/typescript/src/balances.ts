@@ -1,7 +1,7 @@
 // What an account holds. With no height to go by, an answer must reflect a read barrier.
 
 import { money, struct, u64 } from "./codec.js";
-import { hasCode } from "./errors.js";
+import { ensure, hasCode } from "./errors.js";
 import { BalanceProof } from "./formats.js";
 import type { Api } from "./http.js";
 import { ensureReached, type Tip } from "./tip.js";
@@ -57,11 +57,16 @@ export class Balances {
       await validators.ask(question, signal);
       await validators.survey(question, signal);
     }
+    // A slow node may have shown a rival, or that a quick one's signers had retired.
+    epochs.checkNoRival();
+    const kept = [...answers.values()].filter(({ proof }) => chain.isInside(proof.snapshot.manifest.header));
+    ensure(kept.length, "WrongEpoch", "only retired keys have proven a balance");
+    const claims = current.filter(({ height }) => height <= this.tip.floor);
     // The keys of an epoch that has ended may have leaked.
     const present = since === undefined ? epochs.leastHeight : 0;
     const wanted = ({ balance }: Balance) =>
-      Math.max(least, present, ...current.filter((it) => it.balance !== balance).map((it) => it.height));
-    let latest = [...answers.values()].reduce((best, other) => (other.height > best.height ? other : best));
+      Math.max(least, present, ...claims.filter((it) => it.balance !== balance).map((it) => it.height));
+    let latest = kept.reduce((best, other) => (other.height > best.height ? other : best));
     while (latest.height < wanted(latest)) {
       const next = latest.height + 1;
       const later = async (api: Api) => {

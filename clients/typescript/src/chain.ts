@@ -184,8 +184,12 @@ export class Chain {
   /** @internal Checks that `header` is no suffix block, and that its height is of its slot's epoch. */
   checkPlace(header: Header): void {
     ensure(kindOf(header) !== "suffix", "WrongEpoch", "a suffix block is no part of the chain");
-    const isInside = header.height >= this.epochAt(header.slot).firstHeight && header.height < this.#endOf(header.slot);
-    ensure(isInside, "WrongEpoch", "a block's height is not of its slot's epoch");
+    ensure(this.isInside(header), "WrongEpoch", "a block's height is not of its slot's epoch");
+  }
+
+  /** @internal It stops being so for a header of retired keys, once the change that retired them is known. */
+  isInside({ height, slot }: Header): boolean {
+    return height >= this.epochAt(slot).firstHeight && height < this.#endOf(slot);
   }
 
   /** @internal Or the keys of a retired committee could put a payment of today into a block of their own time. */

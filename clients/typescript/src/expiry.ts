@@ -43,7 +43,7 @@ export async function audit(
   if (expires === 0) return null;
   const lowest = Math.max(1, expires - chain.genesis.parameters.replay_window + 1);
   // The order of the validators is the audit's own, lest one get the next payment by a quick block.
-  const question = async (api: Api) => ({ last: await awaitHeader(stretches, api, expires), url: api.url });
+  const question = async (api: Api) => ({ last: await awaitHeader(stretches, tip, api, expires), url: api.url });
   const { last, url } = await validators.fork().ask(question, signal, REFUSALS);
   tip.note(last);
 
@@ -67,8 +67,9 @@ export async function audit(
   return validators.fork(url).ask(search, signal, REFUSALS);
 }
 
-async function awaitHeader(stretches: Stretches, api: Api, height: number): Promise<Header> {
+async function awaitHeader(stretches: Stretches, tip: Tip, api: Api, height: number): Promise<Header> {
   for await (const { proof } of api.sparing().stream(`/v1/blocks?from=${height}&transfers=false&${ABRIDGED}`)) {
+    await tip.refreshEpochs();
     const { header } = await inTurns(checkProof(stretches.chain, await stretches.complete(api, proof)), api.signal);
     ensure(header.height === height, "WrongBlock", `this block is not at height ${height}`);
     return header;

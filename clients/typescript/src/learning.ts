@@ -86,6 +86,10 @@ export class Epochs {
         giveBack();
       }
     }
+    this.checkNoRival();
+  }
+
+  checkNoRival(): void {
     if (this.#rival) throw this.#rival;
   }
 

@@ -1,6 +1,6 @@
 // How far the chain has come: the highest block that a client has proven, and how it learns of the newest.
 
-import type { Chain } from "./chain.js";
+import { epochOf, type Chain } from "./chain.js";
 import { u64 } from "./codec.js";
 import { sleep, Turns } from "./deadline.js";
 import { boundaryAfter } from "./epochs.js";
@@ -40,7 +40,8 @@ export function ensureReached(height: number, least: number): void {
 }
 
 export class Tip {
-  #header?: Header;
+  /** The highest that each epoch has proven. */
+  readonly #headers = new Map<number, Header>();
   /** By URL, the highest block that it has proven for a statement, and the queue of those who need a higher one. */
   readonly #followers = new Map<string, { height: number; turns: Turns }>();
   /** The last time that all nodes were asked for their epochs. */
@@ -57,14 +58,20 @@ export class Tip {
     return this.#header?.height ?? 0;
   }
 
+  get #header(): Header | undefined {
+    const inside = [...this.#headers.values()].filter((header) => this.chain.isInside(header));
+    return inside.sort((one, other) => other.height - one.height)[0];
+  }
+
   /** Takes note of a header that is proven final. */
   note(header: Header): void {
     this.epochs.note(header);
-    if (header.height > this.floor) this.#header = structuredClone(header);
+    const epoch = epochOf(header.slot);
+    if (header.height > (this.#headers.get(epoch)?.height ?? 0)) this.#headers.set(epoch, structuredClone(header));
   }
 
   /**
-   * Comes before one node's receipt is believed. One with retired keys would hide their retirement, so all are asked
+   * Comes before one node's proof is believed. One with retired keys would hide their retirement, so all are asked
    * twice in the time that a change takes.
    */
   async refreshEpochs(): Promise<void> {
@@ -169,7 +176,11 @@ export class Tip {
       isMajority = await this.validators.survey(confirm, signal);
     }
     this.#surveyed.at = performance.now();
-    return { sightings, isMajority };
+    // A slow node may have shown a rival, or that a quick one's signers had retired.
+    this.epochs.checkNoRival();
+    const kept = sightings.filter(({ height }) => height <= this.floor);
+    ensure(kept.length, "WrongEpoch", "only retired keys have proven a height");
+    return { sightings: kept, isMajority };
   }
 
   /** Whether a node says that its last block is not dated now. That has no proof, and only sets the order of requests. */

@@ -2,6 +2,7 @@
 
 import assert from "node:assert/strict";
 import { test, type TestContext } from "node:test";
+import { setTimeout } from "node:timers/promises";
 import { Chain, Client, extendChain, readEpochs, verifyReceipt, type Options } from "../src/index.js";
 import { readVectors } from "./harness.js";
 import { balancer, nodeAt, PAID_AT, receipt, shop, type Node } from "./nodes.js";
@@ -66,6 +67,20 @@ test("after a proven rival a client believes nobody", async (context) => {
   nodes[0] = forked;
   await assert.rejects(client.height(end.signal));
   for (const message of heard) assert.match(message, /^Rival/);
+});
+
+/** A client that knows only the genesis, and hears `liar` before an honest node. */
+async function outrun(context: TestContext, liar: Node) {
+  const slow: Node = (url, request) => setTimeout(100).then(() => honest(url, request));
+  const urls = [await balancer(context, [liar]), await balancer(context, [slow])];
+  return new Client(fresh(), urls, { patienceMs: 9_000 });
+}
+
+test("retired keys give no height and no slot by being quicker than an honest node", async (context) => {
+  const founders = nodeAt(height + 1_000);
+  assert.equal(await (await outrun(context, founders)).height(), height);
+  assert.equal((await (await outrun(context, founders)).slot(height + 1))?.status, "skipped");
+  await assert.rejects((await outrun(context, forked)).height(), /Rival/);
 });
 
 test("a payee refuses a receipt from before its invoice", () => {

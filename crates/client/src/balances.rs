@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use parking_lot::Mutex;
 use tidewater_api::{Account, Code};
-use tidewater_chain::{Address, BalanceProof, Height};
+use tidewater_chain::{Address, BalanceProof, Height, ProofError};
 use tokio::time::{Instant, sleep};
 
 use crate::{Client, Endpoint, Error, Fault};
@@ -76,7 +76,7 @@ impl Client {
             let wanted = current
                 .lock()
                 .iter()
-                .filter(|it| it.balance != answer.0)
+                .filter(|it| it.balance != answer.0 && it.height <= self.floor.get())
                 .map(|it| it.height)
                 .fold(least.max(self.epochs.least_height()), Height::max);
             if height >= wanted {
@@ -84,9 +84,7 @@ impl Client {
                 return Ok(answer);
             }
             if began.elapsed() >= self.timing.submit {
-                let faults =
-                    self.roster.in_turn().map(|(_, it)| (it.to_string(), Fault::Behind { height, wanted }));
-                return Err(Error::Unanswered(faults.collect()));
+                return Err(self.fail_all(&Fault::Behind { height, wanted }));
             }
             sleep(self.timing.patience).await;
             let later = self.proven_balance_since(address, height + 1, Some(Duration::ZERO)).await;
@@ -124,10 +122,12 @@ impl Client {
             }
         };
         let answers = self.roster.survey(&self.timing, question, wait).await.map_err(Error::Unanswered)?;
-        Ok(answers
-            .into_iter()
-            .max_by_key(|it| it.1.snapshot.height())
-            .expect("a survey without answers is an error"))
+        self.check_no_rival()?;
+        // A slow validator may have shown that a quick one's signers had retired.
+        let is_inside =
+            |it: &(u64, BalanceProof)| self.chain().check_place(&it.1.snapshot.manifest.header).is_ok();
+        let latest = answers.into_iter().filter(is_inside).max_by_key(|it| it.1.snapshot.height());
+        latest.ok_or_else(|| self.fail_all(&ProofError::WrongEpoch.into()))
     }
 
     async fn balance_proof_from(

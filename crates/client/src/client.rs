@@ -69,10 +69,10 @@ impl Client {
         Self {
             epochs,
             verifier: Arc::new(CachingVerifier::new(chain.clone())),
-            roster: Arc::new(Roster::new(chain, validators)),
-            floor: Arc::default(),
+            roster: Arc::new(Roster::new(chain.clone(), validators)),
+            floor: Floor::new(chain.clone()).into(),
             surveyed_at: Arc::default(),
-            snapshot_floor: Arc::default(),
+            snapshot_floor: Floor::new(chain).into(),
             timing,
             at_till: false,
         }
@@ -111,7 +111,7 @@ impl Client {
         self.roster.survey(&self.timing, &question, wait).await.map(drop).map_err(Error::Unanswered)
     }
 
-    /// Comes before one validator's receipt is believed. One with retired keys would hide their retirement, so all are asked
+    /// Comes before one validator's proof is believed. One with retired keys would hide their retirement, so all are asked
     /// twice in the time that a change takes.
     pub(crate) async fn refresh_epochs(&self) {
         let interval = self.chain().slot_time() * (self.chain().activation_delay() / 2) as u32;
@@ -123,6 +123,16 @@ impl Client {
             let _ = timeout(self.timing.patience, Box::pin(self.sync_epochs())).await;
             last.iter_mut().for_each(|last| **last = Some(Instant::now()));
         }
+    }
+
+    /// Comes after all were asked at once, for a slow one may have shown a rival of what a quick one had proven.
+    pub(crate) fn check_no_rival(&self) -> Result<(), Error> {
+        self.epochs.rival().map_or(Ok(()), |rival| Err(self.fail_all(&Fault::Rival(rival.change.epoch))))
+    }
+
+    /// For a `fault` of all the answers together.
+    pub(crate) fn fail_all(&self, fault: &Fault) -> Error {
+        Error::Unanswered(self.roster.in_turn().map(|(_, it)| (it.to_string(), fault.clone())).collect())
     }
 
     /// The block at `height` is proven final.
@@ -163,6 +173,7 @@ impl Client {
         };
         let answer = self.roster.ask(&self.timing, |validator| async {
             let mut proof = self.timing.persist_slowly(|| validator.find(self.floor.get(), look_up)).await?;
+            self.refresh_epochs().await;
             self.complete(validator, &mut proof).await?;
             let outcome = proof.verify_slot(slot, &*self.verifier)?;
             self.on_final(proof.header.height);
@@ -274,6 +285,7 @@ impl Client {
         mut block: FinalBlock,
         height: Height,
     ) -> Result<ProvenBlock, Fault> {
+        self.refresh_epochs().await;
         self.complete(validator, &mut block.proof).await?;
         ProvenBlock::check(block, height, &*self.verifier).inspect(|_| self.on_final(height))
     }
@@ -284,6 +296,7 @@ impl Client {
         mut proof: FinalityProof,
         height: Height,
     ) -> Result<FinalityProof, Fault> {
+        self.refresh_epochs().await;
         self.complete(validator, &mut proof).await?;
         check_proof(&proof, height, &*self.verifier)?;
         self.on_final(height);

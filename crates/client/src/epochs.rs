@@ -48,9 +48,13 @@ impl Epochs {
     }
 
     /// Keeps the epochs that have begun in `file`, and takes those that are there. Guard it like the genesis.
+    ///
+    /// It fails if an earlier reader has kept a rival there, unless [`Self::trusting`] has been given a hash that decides between them.
     pub fn remembered_in(self, file: PathBuf) -> Result<Self, MemoryError> {
         let memory = Memory(file);
         self.begun_at.fetch_max(memory.recall(&self.chain)?, Relaxed);
+        // A hash that is yet to be reached decides between all changes before it.
+        self.trusted_epoch().map(|trusted| memory.check_no_rival_after(&self.chain, trusted)).transpose()?;
         Ok(Self { memory: Some(memory), ..self })
     }
 

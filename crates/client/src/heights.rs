@@ -1,26 +1,37 @@
 //! How far the chain has come. An old height has a good proof too, so a height counts only if its block is dated now, or
 //! its node has passed a read barrier. See journal/clients-never-go-back.md.
 
-use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
+use std::collections::BTreeMap;
+use std::sync::Arc;
 use std::time::{Duration, Instant, UNIX_EPOCH};
 
 use parking_lot::Mutex;
 use tidewater_api::{Code, Status};
-use tidewater_chain::{Header, Height};
+use tidewater_chain::{Chain, EpochNumber, Header, Height, ProofError};
 
 use crate::{Client, Endpoint, Error, Fault, Stretches, Timing};
 
 /// The highest of some heights that have been proven. No node's word may raise it, or a liar could stop every read.
-#[derive(Debug, Default)]
-pub(crate) struct Floor(AtomicU64);
+#[derive(Debug)]
+pub(crate) struct Floor {
+    chain: Arc<Chain>,
+    /// By the epoch that has proven it. One that turns out to lie beyond that epoch's end was forged with retired keys.
+    highest: Mutex<BTreeMap<EpochNumber, Height>>,
+}
 
 impl Floor {
+    pub(crate) fn new(chain: Arc<Chain>) -> Self {
+        Self { chain, highest: Mutex::default() }
+    }
+
     pub(crate) fn get(&self) -> Height {
-        self.0.load(Relaxed)
+        let is_inside = |&(&epoch, &height): &(&_, &_)| self.chain.epoch_at_height(height).number == epoch;
+        self.highest.lock().iter().rfind(is_inside).map_or(0, |(_, &height)| height)
     }
 
     pub(crate) fn raise(&self, proven: Height) {
-        self.0.fetch_max(proven, Relaxed);
+        let epoch = self.chain.epoch_at_height(proven).number;
+        self.highest.lock().entry(epoch).and_modify(|it| *it = proven.max(*it)).or_insert(proven);
     }
 }
 
@@ -53,11 +64,16 @@ impl Client {
             _ if tips.iter().any(|it| it.is_leaders_now) => Some(self.timing.patience * 3),
             _ => (self.at_till && !tips.is_empty()).then_some(self.timing.till_wait()),
         };
-        let tips = match self.roster.survey(&self.timing, question, wait).await {
+        let mut tips = match self.roster.survey(&self.timing, question, wait).await {
             Err(faults) if health.lock().is_empty() => return Err(Error::Unanswered(faults)),
             // In a stall none may be current. At worst, an old height makes a transfer that is proven to have expired.
             tips => tips.unwrap_or_default(),
         };
+        self.check_no_rival()?;
+        let forged = tips.extract_if(.., |tip| tip.height > self.floor.get()).count();
+        if forged > 0 && tips.is_empty() {
+            return Err(self.fail_all(&ProofError::WrongEpoch.into()));
+        }
         self.surveyed_at.try_lock().into_iter().for_each(|mut last| *last = Some(Instant::now().into()));
         self.roster.prefer_healthy(&health.lock());
         let age = |tip: &Tip| match tip.dated_age {

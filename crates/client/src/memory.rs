@@ -4,7 +4,7 @@ use std::fs::{self, File};
 use std::io::{self, Write};
 use std::path::{Path, PathBuf};
 
-use tidewater_chain::{Chain, EpochChangeProof, EpochNumber, EpochsFileError, Height};
+use tidewater_chain::{Chain, EpochChangeProof, EpochError, EpochNumber, EpochsFileError, Height};
 
 /// Why the remembered epochs cannot be used. The file is left as it is.
 #[derive(Debug, thiserror::Error)]
@@ -15,6 +15,9 @@ pub enum MemoryError {
     /// It is damaged, or contradicts what the chain knows.
     #[error("the remembered epochs in {path} cannot be used: {1}. If you move that file away, they are fetched again", path = .0.display())]
     Invalid(PathBuf, EpochsFileError),
+    /// An earlier reader was shown two proven changes to this epoch, and kept the second in this file.
+    #[error("{rival}. Once that hash has been accepted, move {path} away", path = .0.display(), rival = EpochError::Rival(*.1))]
+    Rival(PathBuf, EpochNumber),
 }
 
 #[derive(Debug)]
@@ -32,21 +35,37 @@ impl Memory {
         Ok(last.first_height)
     }
 
+    /// Otherwise the next process would again believe whichever of the two was seen first.
+    pub(crate) fn check_no_rival_after(
+        &self,
+        chain: &Chain,
+        trusted: EpochNumber,
+    ) -> Result<(), MemoryError> {
+        let path = self.0.with_added_extension("rival");
+        let number = fs::read(&path).map_or(0, |file| changes_in(chain, &file));
+        if number > trusted { Err(MemoryError::Rival(path, number)) } else { Ok(()) }
+    }
+
     /// Writes the epochs up to `last`, unless another process has written as many. A payment must not fail for a full disk, so
     /// neither does this: the next process fetches them again.
     pub(crate) fn keep(&self, chain: &Chain, last: EpochNumber) {
         let _ = replace(&self.0, &chain.epochs_file_of(proofs(chain, last)), |present| {
-            chain.parse_epochs(present).is_ok_and(|proofs| proofs.len() >= last as usize)
+            changes_in(chain, present) >= last
         });
     }
 
-    /// Keeps both proofs of one change, each as an epochs file.
+    /// Keeps both proofs of one change, each as an epochs file, unless those of as late a change are kept.
     pub(crate) fn keep_rival(&self, chain: &Chain, rival: &EpochChangeProof) {
+        let stays = self.check_no_rival_after(chain, rival.change.epoch - 1).is_err();
         let theirs = chain.epochs_file_of(proofs(chain, rival.change.epoch - 1).chain([rival]));
         for (extension, file) in [("known", chain.epochs_file()), ("rival", theirs)] {
-            let _ = replace(&self.0.with_added_extension(extension), &file, |_| true);
+            let _ = replace(&self.0.with_added_extension(extension), &file, |_| stays);
         }
     }
+}
+
+fn changes_in(chain: &Chain, file: &[u8]) -> EpochNumber {
+    chain.parse_epochs(file).map_or(0, |proofs| proofs.len() as EpochNumber)
 }
 
 fn proofs(chain: &Chain, last: EpochNumber) -> impl Iterator<Item = &EpochChangeProof> {

@@ -66,6 +66,8 @@ async fn latest(epochs: &Epochs, sources: &[Endpoint]) -> Option<Manifest> {
         offered.inspect_err(|fault| tracing::warn!(%source, "this source {fault}")).ok()
     };
     let offers = join_all(sources.iter().map(ask)).await.into_iter().flatten();
+    // A slow source may have shown that a quick one's signers had retired.
+    let offers = offers.filter(|it| epochs.chain().check_place(&it.header).is_ok());
     offers.max_by_key(|it| it.header.height).filter(|it| it.header.height >= epochs.least_height())
 }
 

@@ -4,8 +4,9 @@ use std::sync::Arc;
 
 use tidewater_api::Position;
 use tidewater_chain::testing::{TestChain, entry};
-use tidewater_chain::{Chain, Change, Member};
-use tidewater_client::{Client, Epochs, Error, Fault, MemoryError, Timing};
+use tidewater_chain::{Chain, Change, Member, SlotOutcome};
+use tidewater_client::{Client, Endpoint, Epochs, Error, Fault, MemoryError, Timing};
+use tidewater_follower::Config;
 
 use crate::fake::Conduct;
 use crate::harness::{Stage, shop};
@@ -165,4 +166,91 @@ async fn a_node_with_retired_keys_cannot_hide_their_retirement_from_a_client_tha
     };
     assert!(believes(vec![liar.clone()]).await, "alone, nobody can tell");
     assert!(!believes(vec![liar, honest]).await);
+}
+
+/// A chain that has admitted a member, and a longer fork on which its founders go on as if it had not.
+fn forked() -> (Stage, Stage) {
+    let (stage, fork) = (founded(), founded());
+    admit(&stage, 7);
+    stage.grow(12);
+    (0..stage.world.height() + 20).for_each(|_| fork.world.add(Vec::new()));
+    (stage, fork)
+}
+
+/// A node of the fork, and a slower one of the chain.
+async fn quick_liar((stage, fork): &(Stage, Stage)) -> Vec<Endpoint> {
+    let slow = Conduct::Slow(std::time::Duration::from_millis(300));
+    vec![fork.world.serve(Conduct::Honest).await, stage.world.serve(slow).await]
+}
+
+/// A client of both that knows only the genesis. However busy the machine, it waits for the slower.
+async fn patient_client(chains: &(Stage, Stage)) -> Client {
+    let client = Client::with_epochs(fresh(&chains.0).into(), quick_liar(chains).await);
+    let timing = Timing::of(client.chain());
+    client.with_timing(Timing { patience: timing.request, ..timing })
+}
+
+#[tokio::test]
+async fn retired_keys_prove_no_expiry_block_or_slot_to_a_client_that_has_other_nodes() {
+    let chains = forked();
+    let paid = *chains.0.truth().last().unwrap();
+    chains.0.grow(9);
+    assert_eq!(patient_client(&chains).await.audit(&paid).await.map(|it| it.transfer), Ok(paid));
+
+    let height = chains.0.world.height();
+    let block = patient_client(&chains).await.block(height).await.unwrap().unwrap();
+    assert_eq!(*block.proof(), chains.0.world.block(height).unwrap().proof);
+    let slot = patient_client(&chains).await.slot(height).await;
+    assert!(!matches!(slot, Ok(Some((SlotOutcome::Final(_), _)))), "{slot:?}");
+}
+
+#[tokio::test]
+async fn a_height_or_balance_of_retired_keys_is_dropped_when_a_slower_node_shows_the_change() {
+    let chains = forked();
+    let height = chains.0.world.height();
+    assert_eq!(patient_client(&chains).await.height().await, Ok(height));
+    assert!(patient_client(&chains).await.expiry().await.unwrap() < height + 10);
+    let (_, proof) = patient_client(&chains).await.proven_balance(&shop()).await.unwrap();
+    assert_eq!(proof.snapshot.height(), height);
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 1)]
+async fn it_takes_no_snapshot_of_retired_keys_when_a_slower_source_shows_the_change() {
+    let mut chains = forked();
+    let (sources, stage) = (quick_liar(&chains).await, &mut chains.0);
+    let config = Config { sources, from_snapshot: true, ..stage.config(&[]).await };
+    stage.follower = Some(tidewater_follower::Follower::start(config).unwrap());
+    assert_eq!(stage.status_when("it has begun", |_| true).await.height, stage.world.height());
+}
+
+#[tokio::test]
+async fn a_rival_is_remembered_until_a_trusted_hash_rules_it_out() {
+    let (stage, fork) = (founded(), founded());
+    admit(&stage, 7);
+    admit(&fork, 8);
+    let start = |hash| fresh(&stage).trusting(hash).remembered_in(stage.path("kept")).map(Arc::new);
+    client_of(&start(None).unwrap(), &fork, Conduct::Honest).await.height().await.unwrap();
+    assert_eq!(
+        fault(client_of(&start(None).unwrap(), &stage, Conduct::Honest).await.height().await),
+        Fault::Rival(1)
+    );
+    assert!(start(None).is_err_and(|it| it.to_string().contains("kept.rival")), "the fork is believed again");
+
+    std::fs::remove_file(stage.path("kept")).unwrap();
+    for _before_and_after_it_knows_the_epoch in 0..2 {
+        let trusting = start(Some(stage.world.test.chain.latest_epoch().hash)).unwrap();
+        assert_eq!(
+            client_of(&trusting, &stage, Conduct::Honest).await.height().await,
+            Ok(stage.world.height())
+        );
+    }
+}
+
+#[tokio::test]
+async fn the_quicker_of_two_rivals_gives_no_height_and_no_balance() {
+    let chains = (founded(), founded());
+    admit(&chains.0, 7);
+    admit(&chains.1, 8);
+    assert_eq!(fault(patient_client(&chains).await.height().await), Fault::Rival(1));
+    assert_eq!(fault(patient_client(&chains).await.proven_balance(&shop()).await), Fault::Rival(1));
 }
