@@ -265,11 +265,11 @@ The verdicts in the second table are model-labelled, by a reader who wrote none 
 
 | change | verdict |
 |---|---|
-| The straggler's 6.4 s | As strict, for it still has both sides of the limit. The rule itself trusts an anchor more often |
+| The straggler's 6.4 s | As strict, for it still has both sides of the limit. **The rule itself trusts an anchor more often.** A straggler that was rolled back 120 ms with its anchor resumed in 23 of 32 runs when 3 or 5 s late, and in none of 16 when 8 s late. None was convicted. One that had voted since its backup, and had a true anchor, resumed in none of 20 |
 | The lagging leader; the moved validators | As strict. The second is more exact, for the file now exists before anyone has moved |
 | `nor_does_a_damaged_entry_of_a_block` | **The old test was wrong:** it required what an expected failure called a fault. The vote and the fence are asserted as before |
 | The stretches of one and of four minutes | **Loosened for no reason, and undone.** The first passed before. All their nine runs pass with the old assertion, which is back |
-| The stretch of two minutes | **The old test was wrong in seeds 2 and 4.** It is about what committing costs. But all three other honest validators had voted to skip slots 377 to 380, and 353 to 356, while their leader was cut off and before anything was committed. **The excuse was too wide.** It now covers only those two seeds, one window, and slots that all three had voted to skip. The other six seeds have the old assertion |
+| The stretch of two minutes | **The old test was wrong in seeds 2 and 4.** It is about what committing costs. But all three other honest validators had voted to skip slots 377 to 380, and 353 to 356, while their leader was cut off and before anything was committed. With commits that take no time, the same slots are lost. **The excuse was too wide.** It now covers only those two seeds, one window, and slots that all three had voted to skip. The other six seeds have the old assertion |
 
 ## Changed with what an absent fifth costs
 
