@@ -70,11 +70,14 @@ fn slow_syncs_leave_a_till_half_of_its_ten_seconds() {
 }
 
 #[test]
-#[should_panic(expected = "the return breaks a promise")]
+#[should_panic(expected = "was certified only after")]
 fn one_who_comes_back_over_a_thin_line_has_its_certificates_within_two_seconds() {
-    for forecast in forecasts(scenario("thin-return.toml")) {
-        assert!(forecast.violations.is_empty(), "the return breaks a promise: {:?}", forecast.violations);
+    let mut others = Vec::new();
+    for violation in forecasts(scenario("thin-return.toml")).flat_map(|forecast| forecast.violations) {
+        assert!(!violation.contains("was certified only after"), "{violation}");
+        others.push(violation);
     }
+    assert!(others.is_empty(), "{others:?}");
 }
 
 /// No promise covers this, for 39% is down. With no limit on the machines, these slots take under a second.
