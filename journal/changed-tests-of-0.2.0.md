@@ -278,7 +278,7 @@ Model-reviewed: as strict. The first now checks the exact set of receivers, wher
 | change | reason |
 |---|---|
 | `late_votes.rs` expects the repeated vote at exactly the leaders of 64 windows, and no longer at all peers. Its times are the same | [Sending it to all](sending-to-the-dead.md) doubled the urgent datagrams among 1,200 |
-| `one_who_comes_back_over_a_thin_line_has_…` is still expected to fail, but now for any violation, and not only a late certificate. Its assertion and seeds are the same | Its first failing seed now counts two leaders in a row as skipped. Other seeds did so before. The forecast seems to count windows that were skipped during the partition |
+| `one_who_comes_back_over_a_thin_line_has_…` is still expected to fail by a late certificate, but now plays on past seeds with other violations. A draft accepted any violation, which a second model undid | Its first failing seed now counts two leaders in a row as skipped. Other seeds did so before. The forecast seems to count windows that were skipped during the partition |
 | `four_keys_of_a_hundred_…`, `liars_who_forge_gaps_…` and `a_very_small_validator_catches_up_…` are no longer expected to fail | They pass, with the same seeds and assertions |
 
 ## Changed with AVX2's signed floats
@@ -327,7 +327,9 @@ Model-reviewed: the first is as strict, for transfers meet the same scripts and 
 Model-reviewed, by a reader who did not write them. D66 to D70 are judged as worded, but for one gap: the status of a payout that ran beside its twin was thrown away, so a false 0 or 1 from it would have passed. It is now judged.
 Two things still pass that a user would dislike, though no promise forbids them: a watcher that exits by itself, and one that repeats payments from before its cursor. D67 takes a payout that gave up with status 1 for finished, if another was paid.
 
-## The check across epochs (not yet reviewed)
+## The check across epochs
+
+Model-reviewed, from these rows and the API's page: accepted. Epoch changes prove themselves, as do the final blocks that D25 already let through, and 0.1.0 had no such route.
 
 | change | reason |
 |---|---|
