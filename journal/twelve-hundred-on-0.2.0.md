@@ -90,3 +90,14 @@ Each is the `fleet-*` scenario of its name with 150 validators, once. [The summa
 - **At 96,000/s the datagrams ran out.** Machines dropped 2,000 to 14,000 a second once they sent 45,000 to 55,000, where we had reckoned with 60,000. Loss then adds spare pieces and repair, and so more loss.
   Even [half-aggregation](fewer-datagrams.md), at 0.087 datagrams a transfer, would need 42,000 a second.
 - **A validator costs about as much among 150 as among 50,** and 0.14 to 0.16 cores when nearly idle. So little of the idle cost comes from the committee's size. The profiles put about half of it in the kernel.
+
+## The second start, on the last code
+
+These questions were written beforehand. We had 197 core-hours left to rent, and 249 machines cost most of that before their first validator runs. So the 1,200 share 100 machines, twelve to each, at a quarter of the load or less.
+That cannot answer the headline's question. It can answer those that depend on the committee's size:
+
+1. Does a change of committee work among 1,200, with 1,200 approvals, and what does its boundary cost?
+2. Does every promise hold through two partitions and a kill of all? Does every validator then vote within 15 s, and within 20 s when a fifth returns?
+3. Do the lies cost more under protocol 2?
+
+Seventy machines then go back, and 150 validators on the other thirty take the full load with ten million accounts.
