@@ -60,7 +60,7 @@ The whole check, on `858dda93`, showed a fourth, which reading had missed. D58 t
 
 ## What the documents promise, and the list lacked
 
-These are now D75 to D90 in [the list](../promises/PROMISES.md), and D85 to D90 are still not tried.
+These are now D75 to D90 in [the list](../promises/PROMISES.md).
 
 | promise | source |
 |---|---|
@@ -108,7 +108,7 @@ It also listed every test function that is gone, and every assertion and `#[igno
 | Restarts: a leader that is back from a pause | Stricter than an expected failure. But nothing runs `--ignored`, so 22 of its 24 seeds are played only by hand |
 | Restarts: `second_word`; the oracle's excuse | Stricter. The oracle takes the window from the validator's own record, so a record that claimed too much would excuse itself, as far as the old excuse did or further |
 | Restarts: liars withhold pre-votes; twins | As strict. The scripted attacks' `withhold` drops sums of pre-votes as it drops certificates. The twins' change is in the validator, behind `share_key`, which only the tests' liars call |
-| Lanes: the floor's order, and `Rest` | The tests went with their mechanism, and the two on closing have the same cases. `endless_newcomers_starve_nobody` is written anew for lanes (not yet reviewed). **No unit test replaces** the bound on what doubtful checks may cost. `crowd` and `floods` try those from outside |
+| Lanes: the floor's order, and `Rest` | The tests went with their mechanism, and the two on closing have the same cases. `endless_newcomers_starve_nobody` is written anew for lanes ([reviewed below](#the-last-reading)). **No unit test replaces** the bound on what doubtful checks may cost. `crowd` and `floods` try those from outside |
 | Lanes: bugs 140 and 142; the merchant's one batch; the ban's pong | Stricter: at most 1,000 of 8,000 may overtake, on real threads; one batch for twelve; one more assertion |
 | Clients: the TypeScript liar | As strict: its answer is still just over the client's limit |
 | Intake: a repeat is taken twice | **It asks less, by design.** A repeat now costs the leader a place in its queue and a trial, and no test bounds that cost |
@@ -337,3 +337,25 @@ Model-reviewed, from these rows and the API's page: accepted. Epoch changes prov
 | The checker and the judge owe nothing of a validator outside the committee, and take what an epoch certifies after its boundary block for a suffix block | Neither can arise in a run without a change |
 | **Less strict:** D25 lets a node give `/v1/epochs` before it serves, unless it has lost its disk | It may give blocks then, which cannot be verified without it. This followed a failure of the new `boundary-disks` |
 | The doctored record of D72 sets the stakes of epoch 0, and the test of shipped scenarios gives newcomers ports | Their assertions are the same |
+
+## The last reading
+
+A model that wrote none of the product read what had had no second reader, on `2355d717`. A verdict is from reading, unless it says what was run.
+
+| what | verdict |
+|---|---|
+| Epochs in the checker | Sound. A change needs a final block of the epoch that ends, the right boundary, and 60% of both committees. Each certificate is held against its slot's committee. It does not check that an issuer or a fee account is not of small order, or the ranges of the cap and the currency |
+| Epochs in the judge | Sound for what it judged. **Its replay knew no cap on accounts, no former issuer and no issuer that pays itself,** and now does. It draws the wrong leaders for a committee that returns to the genesis's stakes, which no scenario has. D93 is judged only of a newcomer that never restarts |
+| The narrowed excuse for the stretch of two minutes | As strict as before the excuse in six seeds and in both other tests. The other two seeds may lose four slots, each of which all three reachable honest validators had voted to skip before the heal |
+| `endless_newcomers_starve_nobody` | As strict. The old test let 249 newcomers pass an old connection in a model of the scheduler. The new one lets under 200 pass on a real lane, twenty times, and also fails if the newcomers starve |
+| A leaver's release waits for shares to be read | Sound. A volume leaves the unread ones only when its last cell is read, or for the doubted or the lacking, which hold the release too |
+| All nodes are asked before any proof is believed; heights, balances and snapshots of retired keys are dropped | Sound, and both clients agree. It protects a client only if an honest node answers within its patience, and before a majority of its list has |
+| A rival change outlasts the process | Sound. On a full disk it is not kept, and nothing says so |
+| The search for what a restored journal has paid | Its range is right, also when a search is interrupted. **But `--restored yes` paid every line again, with status 0, if the backup was from before the payout began** (run on a devnet). Two more ways to pay twice are in the guide: a restore within a transfer's life without that option, and a follower that leaves a transfer out |
+
+### Scenarios for D85 to D90, and for the limits of money
+
+There are six new scenarios, two new promises and ten doctored records. No older scenario has another fault or request, and no rule is eased. Two first trials showed faults of the scenarios themselves.
+
+- `money-limits` also lowered the least balance. The lab's probe of dust does not follow that, and called a lawful payment of 999,999,999 a violation. That step is gone. Both replays had agreed on it.
+- In `paths`, the only live address of the name was a proxy that refused transfers along with the follower's. Two tills then gave a true `expired`. That proxy no longer refuses.

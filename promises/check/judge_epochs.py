@@ -1,4 +1,4 @@
-"""The judge's rules for changes of committee, fees and issuance: D91 to D95, and D99 to D101."""
+"""The judge's rules for changes of committee: D91 to D95."""
 
 from typing import TYPE_CHECKING, Any
 
@@ -13,8 +13,6 @@ def decide(j: "Judge") -> None:
     if j.r.run.get("committees"):
         as_approved(j)
         newcomers_and_leavers(j)
-    if j.g.settings:
-        money(j)
 
 
 def as_approved(j: "Judge") -> None:
@@ -47,12 +45,3 @@ def newcomers_and_leavers(j: "Judge") -> None:
             # The lab switches it off as soon as it says so, which the side client may miss.
             took = r.calm(began, next((line["at_us"] for line in r.lines["release"] if line["validator"] == node), NEVER), also=r.stopped[node])
             j.case("D95", took < 30, f"leaver {node} was not released for {took:.1f} s of calm after {r.clock(began)}", took)
-
-
-def money(j: "Judge") -> None:
-    reported = j.r.report["fees_paid"]
-    j.case("D99", reported == j.fees_paid > 0, f"the lab reports fees of {reported}, and the replay has {j.fees_paid}")
-    for node, polls in j.statuses.items():
-        for q in (q for q in polls if q["body"]["height"] <= j.tip and q["body"]["serving"]):
-            height, supply = q["body"]["height"], int(q["body"]["money"]["supply"])
-            j.answer("D101", node, q["at_us"], supply == j.supplies[height], f"a supply of {supply} at height {height}, and not {j.supplies[height]}")

@@ -2,7 +2,7 @@
 
 from typing import TYPE_CHECKING
 
-from record import S
+from record import NEVER, S
 
 if TYPE_CHECKING:
     from judge import Judge
@@ -22,13 +22,16 @@ def decide(j: "Judge") -> None:
         if q.get("purpose") == "first-whole" and q["status"] == 200 and q["validator"] in uncapped:
             j.case("D61", q["body"] <= 1, f"validator {q['validator']} has room, and dropped the blocks below {q['body']}")
     for line in r.lines["recovered"]:
-        promises = "D63 B20" if line["remedy"] == "restore" else "D62 B20"
+        promises = "D62 B20" if line["remedy"] == "kept" else "D63 B20"
         j.case(promises, line["status"] == 0, f"`restore` gave {line['status']}: {line['text'][-120:]!r}")
         j.case(promises, not line["missing"], f"validator {line['validator']} did not give {len(line['missing'])} blocks, of which a whole copy was left")
     for line in r.lines["signatures"]:
         verdicts = line["verdicts"]
         j.case("D78", verdicts[0] == verdicts[1], f"two kinds of signature code disagree at {r.clock(line['at_us'])}: {verdicts}")
     needed_restarts(j)
+    alarms(j)
+    devices(j)
+    dates(j)
     last = {node: polls[-1]["body"] for node, polls in j.statuses.items() if polls}
     for node, status in last.items():
         if any(order[0] == "mtu" for order in r.orders) and node in r.validators:
@@ -52,3 +55,38 @@ def needed_restarts(j: "Judge") -> None:
             # A block that was nearly final at the kill does not show that the chain moves.
             took = min(j.final.reaches(j.final.at(at) + 8), r.end) - at
             j.case("D72", took < 10 * S, f"the chain stood for {took / S:.1f} s after validator {node} restarted at {r.clock(at)}", took / S)
+
+
+def alarms(j: "Judge") -> None:
+    for line in j.r.lines["alarm"]:
+        took, is_told = (line["at_us"] - line["sent_us"]) / S, line["lacking"] and line["lacking"]["stuck"] and "restore" in line["text"]
+        j.case("D90", is_told, f"{took:.0f} s after every share was lost, the status has {line['lacking']}: {line['text'][-120:]!r}", took)
+        for q in (q for polls in j.statuses.values() for q in polls if q["at_us"] < line["sent_us"]):
+            j.case("D90", not (q["body"]["lacking"] or {}).get("stuck"), f"node {q['validator']} tells of a loss before there is one")
+
+
+def devices(j: "Judge") -> None:
+    """After a reboot of all, the anchors on their devices must get the chain moving, and copies of them must not."""
+    r = j.r
+    for fault in (it for it in r.lines["fault"] if it["action"] in ("new-boot", "copy-device")):
+        started = min(at for at, _ in r.restarts[0] if at > fault["at_us"])
+        helped = min((line["at_us"] for line in r.lines["operator"] if line["at_us"] > started), default=NEVER)
+        moved = j.final.reaches(j.final.at(started) + 8)
+        if fault["action"] == "new-boot":
+            j.case("D89", moved < min(helped, started + 10 * S), f"the chain did not resume by itself after the reboot at {r.clock(started)}")
+        else:
+            voted = any(q["body"]["phase"] == "voting" for polls in j.statuses.values() for q in polls if started < q["sent_us"] and q["at_us"] < helped - S)
+            j.case("D89", helped < moved and not voted, f"copies of the anchors vouched for the logs at {r.clock(started)}")
+
+
+def dates(j: "Judge") -> None:
+    lines = j.r.lines["date"]
+    ahead_s = [line["shown"]["unix_ms"] / 1000 - line["at_us"] / S for line in lines]
+    if any("dates" in order for order in j.r.orders):
+        j.case("D85", max(ahead_s, default=0) > 3600, "the time never followed the wrong clocks, so nothing was tried")
+        j.case("D85", all(abs(it) < 10 for it in ahead_s[-5:]), f"in the end the dates are ahead by {ahead_s[-5:]} s")
+    for line in lines:
+        time, shown, where = line["time"], line["shown"], f"the receipt of {j.r.clock(line['at_us'])}"
+        ends = [time["unix_ms"], time["leader_ms"]] + [time["leap_ms"]] * (time["leap_support"] > 0)
+        j.case("D85", (shown["earliest_ms"], shown["latest_ms"]) == (min(ends), max(ends)), f"{where} has other ends than its header")
+        j.case("D85", max(ends) - min(ends) < 1000 or "in doubt" in line["text"], f"{where} does not show that its date is in doubt")

@@ -10,6 +10,7 @@ import signal
 import struct
 import subprocess
 import time
+import uuid
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
@@ -21,6 +22,7 @@ from side import BROKEN_OFF, DEAD, Side, now
 ELSEWHERE = "127.0.0.1:19005"
 COPY_PATIENCE_S = 10
 RECOVERY_PATIENCE_S = 30
+ALARM_PATIENCE_S = 60
 # The order of Ed25519's base point.
 ORDER = 2**252 + 27742317777372353535851937790883648493
 
@@ -76,8 +78,9 @@ class Operators(Side):
         self.note("fault", action="uncap", validators=self.group(name))
 
     def do_lose_shares(self, name: str, remedy: str) -> None:
-        """Removes all validators' shares. The group has kept every block (`kept`), or runs `restore`. Then all must give them again."""
-        others = [node for node in self.group("all") if remedy == "restore" or node not in self.group(name)]
+        """Removes all validators' shares. The group has kept every block (`kept`), or runs `restore`, at once or when it is `told` of the loss.
+        Then all must give them again."""
+        others = [node for node in self.group("all") if remedy != "kept" or node not in self.group(name)]
         dropped = min(self.ask_first_whole(node)[1] for node in others) - 1
         shares = list(self.scratch.glob("data/*/shares/*/*"))
         assert dropped > 0 and shares, "nothing had been dropped"
@@ -85,7 +88,9 @@ class Operators(Side):
         for share in shares:
             share.unlink(missing_ok=True)
         status, text = 0, ""
-        if remedy == "restore":
+        if remedy == "told":
+            self.await_alarm(self.group(name)[0], dropped)
+        if remedy != "kept":
             words = ["--from", self.apis[len(self.roles)], "--heights", f"1-{self.height}", "--config", self.config(self.group(name)[0])]
             status, text = self.run(self.program, "restore", *words, kill_after_s=RECOVERY_PATIENCE_S)
         deadline = time.monotonic() + RECOVERY_PATIENCE_S
@@ -101,6 +106,44 @@ class Operators(Side):
 
         list(ThreadPoolExecutor(len(self.roles)).map(fetch_all, self.group("all")))
 
+    def await_alarm(self, node: int, dropped: int) -> None:
+        """A client asks for lost blocks, until the status says that the validator cannot make its shares again."""
+        sent_us, lacking = now(), None
+        while not (lacking and lacking["stuck"]) and now() < sent_us + ALARM_PATIENCE_S * 10**6:
+            self.ask_block("recovered", node, random.randint(1, dropped))
+            lacking = self.ask("poll", node, "/v1/status")[1]["lacking"]
+            time.sleep(0.5)
+        self.note("alarm", validator=node, sent_us=sent_us, lacking=lacking, text=self.run(self.program, "status", "--api", self.apis[node])[1])
+
+    def down_to_device(self, nodes: list[int]) -> None:
+        """Moves each anchor as the guide says. A file system of its own, which no reboot here touches, stands for the device."""
+        for node in nodes:
+            (device := Path(f"/run/device-{node}")).mkdir()
+            subprocess.run(["mount", "-t", "ramfs", "ramfs", device], check=True)
+            shutil.move(self.anchors(node), device / "tidewater")
+            self.anchors(node).symlink_to(device / "tidewater")
+            self.config(node).write_text("anchor_on_device = true\n" + re.sub(r"(?m)^anchor_on_device = .*", "", self.config(node).read_text()))
+
+    def down_new_boot(self, _: list[int]) -> None:
+        (boot := self.dir / f"boot-{now()}").write_text(f"{uuid.uuid4()}\n")
+        subprocess.run(["mount", "--bind", boot, "/proc/sys/kernel/random/boot_id"], check=True)  # in this run's own namespace
+
+    def down_copy_device(self, nodes: list[int]) -> None:
+        for folder in (self.anchors(node).resolve() for node in nodes):
+            shutil.copytree(folder.rename(folder.with_suffix(".original")), folder)
+
+    def do_dates(self) -> None:
+        """Reads the dates of fresh receipts, as `verify` shows them."""
+
+        def read() -> None:
+            status, body = self.ask("own", random.choice(self.honest), "/v1/transfers?wait_ms=3000", self.sign())
+            if status == 200:
+                (file := self.dir / "dated.json").write_text(json.dumps(body["receipt"]))
+                shown, text = (self.run(self.program, *flags, "verify", file)[1] for flags in (["--json"], []))
+                self.note("date", time=body["receipt"]["block"]["header"]["time"], shown=json.loads(shown), text=text)
+
+        self.repeat(1, read, until_us=self.end_us - 5_000_000)
+
     def do_install(self) -> None:
         """Puts today's program in the place of the old one, as a package does. Each node's next start is its upgrade."""
         (self.out / "old-programs/new").symlink_to(self.program)
@@ -114,12 +157,6 @@ class Operators(Side):
         anchor.unlink()
         (self.out / "old-programs/old").replace(self.out / "old-programs/tidewater")
         self.note("install", is_old=True)
-
-    def start(self, log: Path, *words: object) -> "subprocess.Popen[bytes]":
-        with log.open("w") as file:
-            child = subprocess.Popen([str(word) for word in (self.program, *words)], env=self.env, stdout=file, stderr=file)
-        self.children.append(child)
-        return child
 
     def hang_up(self, child: "subprocess.Popen[bytes]", command: str) -> None:
         child.send_signal(signal.SIGHUP)
