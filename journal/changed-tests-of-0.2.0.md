@@ -359,3 +359,8 @@ There are six new scenarios, two new promises and ten doctored records. No older
 
 - `money-limits` also lowered the least balance. The lab's probe of dust does not follow that, and called a lawful payment of 999,999,999 a violation. That step is gone. Both replays had agreed on it.
 - In `paths`, the only live address of the name was a proxy that refused transfers along with the follower's. Two tills then gave a true `expired`. That proxy no longer refuses.
+
+### B14 dated some skips wrongly
+
+The judge dated a slot by when all earlier slots were certified. But a window can be skipped ahead of its time. In a run of `boundary-partitions`, two leaders' eight slots all had skip certificates by 83.52 s, the heal came at 83.85 s, and the judge dated them 85.0 s.
+B14 is promised only while calm. A lost slot is now left out if its skip certificate was announced while a partition kept its leader on a side with under 60% of the stake. That took exactly those 8 of the run's 197 cases, and none in `backup-fork`, which still broke B14.
