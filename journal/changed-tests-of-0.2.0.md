@@ -364,3 +364,4 @@ There are six new scenarios, two new promises and ten doctored records. No older
 
 The judge dated a slot by when all earlier slots were certified. But a window can be skipped ahead of its time. In a run of `boundary-partitions`, two leaders' eight slots all had skip certificates by 83.52 s, the heal came at 83.85 s, and the judge dated them 85.0 s.
 B14 is promised only while calm. A lost slot is now left out if its skip certificate was announced while a partition kept its leader on a side with under 60% of the stake. That took exactly those 8 of the run's 197 cases, and none in `backup-fork`, which still broke B14.
+A second model read that change, and accepted it.
