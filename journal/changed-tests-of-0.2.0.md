@@ -365,3 +365,12 @@ There are six new scenarios, two new promises and ten doctored records. No older
 The judge dated a slot by when all earlier slots were certified. But a window can be skipped ahead of its time. In a run of `boundary-partitions`, two leaders' eight slots all had skip certificates by 83.52 s, the heal came at 83.85 s, and the judge dated them 85.0 s.
 B14 is promised only while calm. A lost slot is now left out if its skip certificate was announced while a partition kept its leader on a side with under 60% of the stake. That took exactly those 8 of the run's 197 cases, and none in `backup-fork`, which still broke B14.
 A second model read that change, and accepted it.
+
+### Changed after `2355d717`
+
+| change | verdict |
+|---|---|
+| The lab's clients would send refused and unanswered transfers again by turns, and no longer oldest first | **Refused.** It changes the workload of `relapse` and `chaos` while they break B8, so that fewer expire. That could not be told from a mend of the product |
+| The tests of a proven balance, in Rust and TypeScript, require a refusal for an unchanged balance too | Stricter. The old ones required an answer from below the barrier, which D55 forbids |
+| A payout keeps its first step in the user's state folder | Sound, and it mends the double payment above. No older test has changed |
+| Rounds of the read barrier overlap | Sound: an answer counts only for rounds that began before it was asked for. No older test has changed |
