@@ -8,9 +8,10 @@ use tidewater_api as api;
 use tidewater_chain::testing::TestNumbering;
 use tidewater_chain::{
     Approval, ApprovalTally, ApprovedProposal, Certificate, Chain, EpochChangeProof, EpochsFileError,
-    Evidence, FinalityProof, Genesis, Proposal, Receipt, Transfer, Verifier,
+    Evidence, FinalityProof, Genesis, Proposal, Receipt, Reference, Transfer, Verifier,
 };
-use tidewater_node::Config;
+use tidewater_client::{Endpoint, WebhookSecret, parse_reference, reference_text};
+use tidewater_node::{Config, ValidatorKey};
 use tidewater_rotor::{Label, Packed, Packer, Relays};
 use tidewater_validator::Message;
 
@@ -126,6 +127,23 @@ pub fn amount(bytes: &[u8]) -> bool {
     let read = |text: &str| tidewater_chain::parse_amount(text, Some(dollars)).ok();
     let units = str::from_utf8(bytes).ok().and_then(read);
     units.inspect(|&units| assert_eq!(read(&dollars.format(units.into())), Some(units))).is_some()
+}
+
+/// Other text that a person has typed or saved. A reference that is shown reads as the same.
+pub fn text(bytes: &[u8]) -> bool {
+    let chosen = bytes.first_chunk().map(|bytes| Reference(*bytes));
+    let text = tidewater_node::files::decode(bytes).unwrap_or_default();
+    let typed = parse_reference(&text).ok();
+    for reference in chosen.into_iter().chain(typed) {
+        assert_eq!(parse_reference(&reference_text(&reference)), Ok(reference));
+    }
+    let parsed = [
+        typed.is_some(),
+        text.parse::<Endpoint>().is_ok(),
+        text.parse::<WebhookSecret>().is_ok(),
+        ValidatorKey::parse(&text).is_some(),
+    ];
+    parsed.contains(&true)
 }
 
 /// A block in its binary form.

@@ -26,7 +26,7 @@ pub struct Target {
 }
 
 /// Every target.
-pub const TARGETS: [Target; 16] = [
+pub const TARGETS: [Target; 17] = [
     Target { name: "links", run: links::run, seeds: seeds::scripts, test_runs: 500 },
     Target { name: "message", run: decoders::message, seeds: seeds::messages, test_runs: 100_000 },
     Target { name: "validator", run: live::run, seeds: seeds::scripts, test_runs: 200 },
@@ -46,6 +46,7 @@ pub const TARGETS: [Target; 16] = [
     Target { name: "config", run: decoders::config, seeds: seeds::configs, test_runs: 20_000 },
     Target { name: "watchlist", run: decoders::watchlist, seeds: seeds::watchlists, test_runs: 20_000 },
     Target { name: "amount", run: decoders::amount, seeds: seeds::amounts, test_runs: 20_000 },
+    Target { name: "text", run: decoders::text, seeds: seeds::texts, test_runs: 20_000 },
     Target { name: "store", run: decoders::store, seeds: seeds::store, test_runs: 50_000 },
     Target { name: "signatures", run: signatures::run, seeds: seeds::batches, test_runs: 300 },
 ];

@@ -78,6 +78,13 @@ pub(crate) fn genesis() -> Vec<Vec<u8>> {
     [vectors()["genesis"].take(), json!(steep), priced].map(|genesis| genesis.to_string().into_bytes()).into()
 }
 
+pub(crate) fn texts() -> Vec<Vec<u8>> {
+    let (key, secret) = ("1b".repeat(32) + "\nanchors /dev/shm/chain", format!("whsec_{}", "A".repeat(32)));
+    ["INV-7", &key[..32], "https://shop:pass%20word@node.example:81/key", "[::1]:8700", &key, &secret]
+        .map(Vec::from)
+        .into()
+}
+
 pub(crate) fn amounts() -> Vec<Vec<u8>> {
     objects(&vectors()["amounts"])
         .into_iter()
