@@ -36,7 +36,6 @@ impl Copies {
                 self.missing.remove(&encode(entry));
                 self.may_hide_loss &= !matches!(entry, Entry::Leading(_));
             }
-            Found::Unpledged(entry) => _ = self.missing.insert(encode(entry)),
             Found::Hole(_) => self.has_hole_since_fence = true,
             Found::Entry(..) | Found::Resumption(_) => {}
         }

@@ -116,22 +116,6 @@ fn not_even_if_the_damage_comes_before_the_next_start() {
     }
 }
 
-#[test]
-fn nor_a_certificate_that_an_earlier_release_wrote_as_no_pledge() {
-    let (world, skip) = (World::new(0, 0), certificate(Claim::Skip(8)));
-    let at = world.log_bytes();
-    append(&mut world.open(), &[Record::Certificate(skip.clone())]);
-    let (mut log, label) = (fs::read(world.segment()).unwrap(), fs::read(world.path("label")).unwrap());
-    let seed = u64::from_le_bytes(label[32..40].try_into().unwrap()) ^ at as u64;
-    log[at + 3] = 2;
-    let checksum = xxhash_rust::xxh3::xxh3_64_with_seed(&log[at..at + 24], seed);
-    log[at + 24..at + 32].copy_from_slice(&checksum.to_le_bytes());
-    fs::write(world.segment(), log).unwrap();
-    let expected = world.open().recovered;
-    assert!(expected.fence.is_some() && expected.certificates == [skip]);
-    vouches_only_with(&world, |recovered| *recovered == expected);
-}
-
 /// Starts once, and sees that another start writes nothing more. Then flips a bit in each byte of the log in turn.
 fn vouches_only_with(world: &World, is_whole: impl Fn(&Recovered) -> bool) {
     let [first, second] = [(); 2].map(|()| (world.open().recovered.fence, world.log_bytes()));
