@@ -9,7 +9,7 @@
 //!
 //! The `sources` thread talks to validators through their public API, and lets nothing by that it has not checked. The
 //! `core` thread owns the log and the [`Replica`], which has the ledger and does no I/O.
-//! The HTTP server is the validator's own, from `tidewater-node`.
+//! The HTTP server is the validator's own, from `tidewater-server`.
 
 mod bootstrap;
 mod core;

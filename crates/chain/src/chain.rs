@@ -1,0 +1,132 @@
+//! The [`Chain`] that a checked genesis defines.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use crate::epoch::Epochs;
+use crate::genesis::{SNAPSHOT_INTERVALS, default_block_transfers};
+use crate::{
+    BlockId, BlockTime, Committee, DEFAULT_BLOCK_LIMIT, Genesis, GenesisError, Hash, Header, Height,
+    Parameters, Slot, TimeRule, Timeline, UnixMs, ValidatorId,
+};
+
+/// A genesis that has been checked, and the epochs that are known to follow from it.
+#[derive(Debug)]
+pub struct Chain {
+    genesis: Genesis,
+    id: Hash,
+    pub(crate) epochs: Epochs,
+    timeline: Timeline,
+}
+
+impl Chain {
+    /// Parses and checks a genesis file.
+    pub fn from_json(json: &[u8]) -> Result<Self, GenesisError> {
+        Self::new(Genesis::from_json(json)?)
+    }
+
+    /// Checks `genesis`, with every proof of possession: about a millisecond a validator.
+    pub fn new(genesis: Genesis) -> Result<Self, GenesisError> {
+        genesis.check_shape()?;
+        match genesis.validators.iter().find(|member| !member.entry.is_signed()) {
+            Some(member) => Err(GenesisError::Possession(member.entry.name.clone())),
+            None => Self::reopen(genesis),
+        }
+    }
+
+    /// Like [`Self::new`] without the proofs of possession, for a genesis whose chain id is known to have passed.
+    pub fn reopen(genesis: Genesis) -> Result<Self, GenesisError> {
+        genesis.check_shape()?;
+        let id = genesis.chain_id();
+        Ok(Self {
+            epochs: Epochs::new(&genesis, id, genesis.money()?),
+            genesis,
+            id,
+            timeline: Timeline::default(),
+        })
+    }
+
+    /// The same chain, as one who knows only its genesis has it.
+    pub fn at_genesis(&self) -> Self {
+        let epochs = Epochs::from_first(self.epoch_at(0).clone());
+        Self { genesis: self.genesis.clone(), id: self.id, epochs, timeline: Timeline::default() }
+    }
+
+    /// The chain's id.
+    pub fn id(&self) -> Hash {
+        self.id
+    }
+
+    /// The genesis.
+    pub fn genesis(&self) -> &Genesis {
+        &self.genesis
+    }
+
+    /// The block at slot 0.
+    pub fn genesis_block(&self) -> BlockId {
+        Header::GENESIS.id(&self.id)
+    }
+
+    /// The committee that decides `slot`, or the latest if its epoch is not known.
+    pub fn committee(&self, slot: Slot) -> &Arc<Committee> {
+        &self.epoch_at(slot).committee
+    }
+
+    /// The validators that the genesis lists, for what is set up from that. Votes are counted by [`Self::committee`].
+    pub fn genesis_committee(&self) -> &Arc<Committee> {
+        self.committee(0)
+    }
+
+    /// The slots that the chain uses.
+    pub fn timeline(&self) -> &Timeline {
+        &self.timeline
+    }
+
+    /// The leader of `slot`.
+    pub fn leader(&self, slot: Slot) -> ValidatorId {
+        self.committee(slot).leader(slot)
+    }
+
+    /// The most transfers that a block in `slot` may hold, and that its leader may propose.
+    pub fn block_limit(&self, slot: Slot) -> usize {
+        self.epoch_at(slot).parameters.block_transfers as usize
+    }
+
+    /// Raises a `budget` that is sized for the default block limit in proportion to the largest that this chain has had.
+    pub fn scaled(&self, budget: u64) -> u64 {
+        let limit = self.latest_epoch().largest_limit.max(default_block_transfers());
+        budget.saturating_mul(limit.into()) / DEFAULT_BLOCK_LIMIT as u64
+    }
+
+    /// The time from one block to the next: Δ_block.
+    pub fn slot_time(&self) -> Duration {
+        Duration::from_millis(self.genesis.parameters.slot_ms.into())
+    }
+
+    /// Validators certify a snapshot at every height that is a multiple of this: half the replay window, within bounds.
+    /// It is rounded down to a whole number of the archive's volumes, which are a quarter of that window.
+    pub fn snapshot_blocks(&self) -> Height {
+        (self.replay_window() / 4 * 2).clamp(*SNAPSHOT_INTERVALS.start(), *SNAPSHOT_INTERVALS.end())
+    }
+
+    /// How many blocks could hold any one transfer. See [`Parameters::replay_window`].
+    pub fn replay_window(&self) -> Height {
+        self.genesis.parameters.replay_window
+    }
+
+    /// The height of the lowest block that could hold a transfer whose last height is `expires`.
+    pub fn first_height_for(&self, expires: Height) -> Height {
+        expires.saturating_sub(self.replay_window()) + 1
+    }
+
+    /// The rule that dates a block in a slot.
+    pub fn time_rule(&self, slot: Slot) -> TimeRule {
+        let Parameters { slot_ms, start_ms, .. } = self.genesis.parameters;
+        TimeRule { protocol: self.epoch_at(slot).parameters.protocol, slot_ms, start_ms }
+    }
+
+    /// The time of a block in `slot` on `parent`, whose leader's clock reads `clock_ms`.
+    pub fn time_after(&self, parent: &Header, slot: Slot, clock_ms: UnixMs) -> BlockTime {
+        self.time_rule(slot).after(parent, slot, clock_ms)
+    }
+}
