@@ -38,7 +38,7 @@ pub(crate) struct Route {
     address: Option<SocketAddr>,
     published: Vec<SocketAddr>,
     is_pinned: bool,
-    standing: Standing,
+    trust: Trust,
     /// At least [`PATIENCE`].
     patience: Duration,
     /// Since when `address` has been asked in vain.
@@ -57,7 +57,7 @@ pub(crate) struct Route {
 }
 
 #[derive(Clone, Copy, PartialEq, Eq)]
-enum Standing {
+enum Trust {
     Trusted,
     Distrusted,
     Proven,
@@ -69,7 +69,7 @@ impl Route {
             address: peer.addresses.first().copied(),
             published: peer.addresses.clone(),
             is_pinned: peer.is_pinned,
-            standing: Standing::Trusted,
+            trust: Trust::Trusted,
             patience: among(validators, PATIENCE, 3),
             asked_at: None,
             secret: rand::random(),
@@ -106,7 +106,7 @@ impl Route {
     /// Where a message goes, if anywhere.
     pub(crate) fn depart(&mut self) -> Option<SocketAddr> {
         self.has_sent = true;
-        self.address.filter(|_| self.standing != Standing::Distrusted)
+        self.address.filter(|_| self.trust != Trust::Distrusted)
     }
 
     /// Takes the source of a datagram that is authentic and fresh. Returns whether it is a stray that we had not seen.
@@ -130,14 +130,14 @@ impl Route {
 
     /// Whether there is known to be a machine at `address`: it answers, or the peer has just spoken from there.
     pub(crate) fn is_alive(&self, now: Duration, address: SocketAddr) -> bool {
-        (self.is_at(address) && self.standing == Standing::Proven && !self.is_lost(now))
+        (self.is_at(address) && self.trust == Trust::Proven && !self.is_lost(now))
             || self.heard.is_some_and(|(machine, at)| machine == address.ip() && now < at + PATIENCE)
     }
 
     /// Lets time pass. Returns whether the address has been silent for so long that it should be asked.
     pub(crate) fn poll(&mut self, now: Duration) -> bool {
-        if self.standing == Standing::Trusted && self.is_lost(now) {
-            self.standing = Standing::Distrusted;
+        if self.trust == Trust::Trusted && self.is_lost(now) {
+            self.trust = Trust::Distrusted;
         }
         self.has_sent
             && now >= *self.silent_at.get_or_insert_with(|| now + rand::random_range(SILENCE))
@@ -191,7 +191,7 @@ impl Route {
         } else {
             return Answer::Ignored;
         };
-        (self.address, self.standing) = (Some(ticket.address), Standing::Proven);
+        (self.address, self.trust) = (Some(ticket.address), Trust::Proven);
         (self.asked_at, self.cause) = (None, None);
         self.arrive(ticket.address);
         answer

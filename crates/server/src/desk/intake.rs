@@ -13,7 +13,7 @@ use tokio::sync::Semaphore;
 use tokio::task::yield_now;
 use tokio::time::sleep_until;
 
-use super::turns::{Queue, Turns};
+use super::scheduler::{Queue, Scheduler};
 use super::{Outcome, Waiter};
 use crate::service::Service;
 
@@ -40,7 +40,7 @@ pub(crate) struct Checkers {
 
 pub(super) struct Intake {
     pub(super) node: Arc<Service>,
-    pub(super) turns: Turns,
+    pub(super) scheduler: Scheduler,
     next_ticket: AtomicU64,
     /// The batches that the machine has yet to judge.
     tickets: Mutex<HashMap<u64, Vec<Waiter>>>,
@@ -51,10 +51,10 @@ pub(super) struct Intake {
 
 impl Intake {
     pub(super) fn new(node: Arc<Service>) -> Self {
-        let (turns, next_ticket, tickets) = Default::default();
+        let (scheduler, next_ticket, tickets) = Default::default();
         Self {
             node,
-            turns,
+            scheduler,
             next_ticket,
             tickets,
             unhurried_until: Instant::now().into(),
@@ -67,12 +67,12 @@ impl Intake {
         let idle = Arc::new(Semaphore::new(checkers.as_ref().map_or(1, |it| it.threads)));
         let mut last_batch = None::<Instant>;
         loop {
-            self.turns.wanted(queue).await;
+            self.scheduler.wanted(queue).await;
             let due = last_batch.map(|it| (*self.unhurried_until.lock()).clamp(it + MIN_GAP, it + MAX_GAP));
             if let Some(due) = due.filter(|&due| Instant::now() < due) {
                 tokio::select! {
                     () = sleep_until(due.into()) => {}
-                    () = self.turns.filled(queue) => {}
+                    () = self.scheduler.filled(queue) => {}
                 }
             }
             let paused_until = *self.paused_until.lock();
@@ -81,7 +81,7 @@ impl Intake {
             }
             // Transfers stay in their queues until a thread is free, so that a better standing can still overtake them.
             let thread = idle.clone().acquire_owned().await;
-            let waiters = self.turns.next_batch(queue);
+            let waiters = self.scheduler.next_batch(queue);
             let is_full = waiters.len() == queue.batch_len();
             last_batch = (!is_full).then(Instant::now);
             match checkers.as_ref().filter(|_| waiters.len() >= LEAST_HANDED_OVER) {

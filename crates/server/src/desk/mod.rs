@@ -9,10 +9,10 @@
 mod credit;
 mod holding;
 mod intake;
+mod reputation;
+mod scheduler;
 mod seats;
 mod settle;
-mod standing;
-mod turns;
 mod waiter;
 mod waiting;
 
@@ -23,10 +23,10 @@ use tokio::runtime::Handle;
 pub(crate) use self::credit::Credit;
 pub(crate) use self::intake::Checkers;
 use self::intake::Intake;
+use self::scheduler::Queue;
+pub(crate) use self::scheduler::{Caller, MAX_BATCH};
 pub(crate) use self::seats::{Seat, Seats};
 pub(crate) use self::settle::receipt;
-use self::turns::Queue;
-pub(crate) use self::turns::{Caller, MAX_BATCH};
 pub(crate) use self::waiter::{Answer, Outcome, Placed, Waiter};
 use crate::progress::Notices;
 use crate::service::Service;
@@ -59,16 +59,16 @@ impl Desk {
 
     /// Room for one more line, if there is some now.
     pub(crate) fn try_seat(&self, caller: &Caller) -> Option<Seat> {
-        self.seats.try_take(&caller.standing)
+        self.seats.try_take(&caller.reputation)
     }
 
     /// Waits for room. Whatever else `caller` has seats for must have been submitted.
     pub(crate) async fn seat(&self, caller: &Caller) -> Seat {
-        self.seats.take(&caller.standing).await
+        self.seats.take(&caller.reputation).await
     }
 
     /// Takes up to [`MAX_BATCH`] transfers.
     pub(crate) async fn submit(&self, caller: &Arc<Caller>, waiters: Vec<Waiter>) {
-        self.intake.turns.join(caller, waiters).await;
+        self.intake.scheduler.join(caller, waiters).await;
     }
 }

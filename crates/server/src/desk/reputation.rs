@@ -9,19 +9,19 @@ use super::holding::Holding;
 const LONGEST_STRIDE: u32 = 256;
 
 /// A connection begins in the worst standing, so that a flooder gains nothing by opening another.
-pub(super) struct Standing {
+pub(super) struct Reputation {
     stride: AtomicU32,
     pub(super) credit: Credit,
     pub(super) holding: Holding,
 }
 
-impl Default for Standing {
+impl Default for Reputation {
     fn default() -> Self {
         Self { stride: LONGEST_STRIDE.into(), credit: Credit::default(), holding: Holding::default() }
     }
 }
 
-impl Standing {
+impl Reputation {
     /// How far apart its turns are.
     pub(super) fn stride(&self) -> u32 {
         self.stride.load(Relaxed)

@@ -1,7 +1,7 @@
 //! Whose transfer is checked next. One client can send more than can be checked.
 //!
 //! This is stride scheduling. Connections take turns, one transfer a turn, and the better a connection's
-//! [`Standing`], the sooner its next turn comes. Nobody waits while there is nothing else to check.
+//! [`Reputation`], the sooner its next turn comes. Nobody waits while there is nothing else to check.
 //! The validators' `FairQueue` would not do: it has a fixed set of senders, and they are all equal.
 
 use std::collections::{BTreeMap, VecDeque};
@@ -12,7 +12,7 @@ use std::time::Instant;
 use parking_lot::Mutex;
 use tokio::sync::{Notify, Semaphore};
 
-use super::standing::Standing;
+use super::reputation::Reputation;
 use super::{Credit, Waiter};
 
 /// The most that a connection hands in at once. To check so many forgeries takes a few milliseconds.
@@ -40,34 +40,34 @@ impl Queue {
 
 /// One connection, as the desk knows it.
 pub(crate) struct Caller {
-    pub(super) standing: Arc<Standing>,
+    pub(super) reputation: Arc<Reputation>,
     unchecked: Mutex<VecDeque<Waiter>>,
     room: Semaphore,
 }
 
 impl Default for Caller {
     fn default() -> Self {
-        Self { standing: Arc::default(), unchecked: Mutex::default(), room: Semaphore::new(MAX_UNCHECKED) }
+        Self { reputation: Arc::default(), unchecked: Mutex::default(), room: Semaphore::new(MAX_UNCHECKED) }
     }
 }
 
 impl Caller {
     fn queue(&self) -> Queue {
-        if self.standing.is_worst() { Queue::Strangers } else { Queue::Merchants }
+        if self.reputation.is_worst() { Queue::Strangers } else { Queue::Merchants }
     }
 
     pub(crate) fn credit(&self) -> &Credit {
-        &self.standing.credit
+        &self.reputation.credit
     }
 
     /// Whether it keeps shared seats from others by not reading its answers.
     pub(crate) fn is_hoarding(&self, now: Instant) -> bool {
-        self.standing.holding.is_hoarding(now)
+        self.reputation.holding.is_hoarding(now)
     }
 }
 
 #[derive(Default)]
-pub(super) struct Turns {
+pub(super) struct Scheduler {
     /// For each queue. Together they hold exactly the callers that have transfers unchecked.
     orders: Mutex<[Order; 2]>,
     joined: [Notify; 2],
@@ -83,7 +83,7 @@ struct Order {
     asked: u64,
 }
 
-impl Turns {
+impl Scheduler {
     fn enter(&self, orders: &mut [Order; 2], caller: &Arc<Caller>) {
         let queue = caller.queue();
         let order = &mut orders[queue as usize];
@@ -91,7 +91,9 @@ impl Turns {
             self.joined[queue as usize].notify_one();
         }
         order.asked += 1;
-        order.callers.insert((order.now + u64::from(caller.standing.stride()), order.asked), caller.clone());
+        order
+            .callers
+            .insert((order.now + u64::from(caller.reputation.stride()), order.asked), caller.clone());
     }
 
     /// Queues up to [`MAX_BATCH`] transfers behind `caller`'s others, once it has room for them.
@@ -129,12 +131,14 @@ impl Turns {
             && let Some(((due, _), caller)) = order.callers.pop_first()
         {
             order.now = due;
-            let turns = if order.callers.is_empty() { room } else { 1 };
+            let scheduler = if order.callers.is_empty() { room } else { 1 };
             let mut unchecked = caller.unchecked.lock();
             let before = unchecked.len();
-            batch.reserve(turns.min(before));
+            batch.reserve(scheduler.min(before));
             // Those of a client that has left are dropped, or it could fill the desk by coming and going.
-            batch.extend(from_fn(|| unchecked.pop_front()).filter(|it| !it.client.is_closed()).take(turns));
+            batch.extend(
+                from_fn(|| unchecked.pop_front()).filter(|it| !it.client.is_closed()).take(scheduler),
+            );
             caller.room.add_permits(before - unchecked.len());
             if unchecked.is_empty() {
                 // An idle connection holds no memory.
@@ -172,7 +176,7 @@ mod tests {
         }
 
         /// Says whether there was room.
-        fn send(&self, turns: &Turns, count: usize) -> bool {
+        fn send(&self, scheduler: &Scheduler, count: usize) -> bool {
             let waiter = |line| Waiter {
                 id: Hash::ZERO,
                 transfer: self.transfer.into(),
@@ -180,9 +184,9 @@ mod tests {
                 arrived: Instant::now(),
                 asker: Default::default(),
                 client: self.answers.0.clone(),
-                seat: Seats::default().try_take(&self.caller.standing).unwrap(),
+                seat: Seats::default().try_take(&self.caller.reputation).unwrap(),
             };
-            turns.join(&self.caller, (0..count as u64).map(waiter).collect()).now_or_never().is_some()
+            scheduler.join(&self.caller, (0..count as u64).map(waiter).collect()).now_or_never().is_some()
         }
 
         fn sent(&self, waiter: &Waiter) -> bool {
@@ -192,46 +196,48 @@ mod tests {
 
     #[test]
     fn a_newcomer_waits_one_round_and_a_merchant_not_even_that() {
-        let (turns, clients) = (Turns::default(), Client::several(2 * MAX_BATCH));
+        let (scheduler, clients) = (Scheduler::default(), Client::several(2 * MAX_BATCH));
         let (merchant, flooders) = clients.split_first().unwrap();
-        assert!(flooders.iter().all(|flooder| flooder.send(&turns, MAX_BATCH)));
+        assert!(flooders.iter().all(|flooder| flooder.send(&scheduler, MAX_BATCH)));
         // Judges a batch, and counts the merchant's part of it.
         let serve = |queue| {
             let (good, bad): (Vec<_>, _) =
-                turns.next_batch(queue).into_iter().partition(|w| merchant.sent(w));
+                scheduler.next_batch(queue).into_iter().partition(|w| merchant.sent(w));
             good.iter().for_each(|waiter| waiter.admit(true));
             bad.into_iter().for_each(|waiter| waiter.answer(Outcome::rejected(Code::InsufficientFunds)));
             good.len()
         };
-        merchant.send(&turns, 1);
+        merchant.send(&scheduler, 1);
         assert_eq!([Queue::Strangers; 2].map(serve), [0, 1]);
-        merchant.send(&turns, MAX_BATCH);
+        merchant.send(&scheduler, MAX_BATCH);
         assert_eq!(serve(Queue::Merchants), MAX_BATCH);
-        assert!(flooders.iter().all(|flooder| flooder.caller.standing.is_worst()));
+        assert!(flooders.iter().all(|flooder| flooder.caller.reputation.is_worst()));
     }
 
     #[test]
     fn one_in_the_worst_standing_is_served_in_full_when_alone() {
-        let (turns, client) = (Turns::default(), Client::several(1).remove(0));
-        while client.send(&turns, MAX_BATCH) {}
+        let (scheduler, client) = (Scheduler::default(), Client::several(1).remove(0));
+        while client.send(&scheduler, MAX_BATCH) {}
         for _ in 0..MAX_UNCHECKED / MAX_BATCH {
             assert!(
-                turns
+                scheduler
                     .next_batch(Queue::Strangers)
                     .iter()
                     .map(|waiter| waiter.line.unwrap())
                     .eq(0..MAX_BATCH as u64)
             );
         }
-        assert!(turns.wanted(Queue::Strangers).now_or_never().is_none() && client.send(&turns, MAX_BATCH));
+        assert!(
+            scheduler.wanted(Queue::Strangers).now_or_never().is_none() && client.send(&scheduler, MAX_BATCH)
+        );
     }
 
     #[test]
     fn nothing_is_checked_for_a_client_that_has_left() {
-        let (turns, mut client) = (Turns::default(), Client::several(1).remove(0));
-        while client.send(&turns, MAX_BATCH) {}
+        let (scheduler, mut client) = (Scheduler::default(), Client::several(1).remove(0));
+        while client.send(&scheduler, MAX_BATCH) {}
         client.answers.1.close();
-        assert!(turns.next_batch(Queue::Strangers).is_empty());
+        assert!(scheduler.next_batch(Queue::Strangers).is_empty());
         assert_eq!(client.caller.room.available_permits(), MAX_UNCHECKED);
     }
 }

@@ -8,7 +8,7 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
 use std::time::Instant;
 
-use super::standing::Standing;
+use super::reputation::Reputation;
 
 /// All that a connection can count on, whatever others do. It is enough to earn passes with.
 const OWN_SEATS: usize = 16;
@@ -30,16 +30,16 @@ type Taken = Arc<AtomicUsize>;
 
 /// One line's room.
 pub(crate) struct Seat {
-    pub(super) standing: Arc<Standing>,
+    pub(super) reputation: Arc<Reputation>,
     borrowed_from: Option<Taken>,
     answered_at: Option<Instant>,
 }
 
 impl Seats {
-    pub(super) fn try_take(&self, standing: &Arc<Standing>) -> Option<Seat> {
-        let mut counts = standing.holding.counts.lock();
+    pub(super) fn try_take(&self, reputation: &Arc<Reputation>) -> Option<Seat> {
+        let mut counts = reputation.holding.counts.lock();
         let seat =
-            |borrowed_from| Some(Seat { standing: standing.clone(), borrowed_from, answered_at: None });
+            |borrowed_from| Some(Seat { reputation: reputation.clone(), borrowed_from, answered_at: None });
         if counts.own < OWN_SEATS {
             counts.own += 1;
             return seat(None);
@@ -58,11 +58,11 @@ impl Seats {
     }
 
     /// One who has to wait holds seats of its own, and so is woken in the end, whatever others do.
-    pub(super) async fn take(&self, standing: &Arc<Standing>) -> Seat {
+    pub(super) async fn take(&self, reputation: &Arc<Reputation>) -> Seat {
         loop {
-            match self.try_take(standing) {
+            match self.try_take(reputation) {
                 Some(seat) => return seat,
-                None => standing.holding.changed.notified().await,
+                None => reputation.holding.changed.notified().await,
             }
         }
     }
@@ -77,14 +77,14 @@ impl Seat {
     /// From now on, only the client keeps it taken.
     pub(super) fn answered(mut self) -> Self {
         let now = *self.answered_at.insert(Instant::now());
-        self.standing.holding.counts.lock().unread.get_or_insert((0, now)).0 += 1;
+        self.reputation.holding.counts.lock().unread.get_or_insert((0, now)).0 += 1;
         self
     }
 }
 
 impl Drop for Seat {
     fn drop(&mut self) {
-        let mut counts = self.standing.holding.counts.lock();
+        let mut counts = self.reputation.holding.counts.lock();
         match &self.borrowed_from {
             Some(taken) => {
                 counts.borrowed -= 1;
@@ -98,7 +98,7 @@ impl Drop for Seat {
                 .map(|(count, since)| (count - 1, since.max(at)))
                 .filter(|&(count, _)| count > 0);
         }
-        self.standing.holding.changed.notify_one();
+        self.reputation.holding.changed.notify_one();
     }
 }
 
@@ -112,11 +112,11 @@ mod tests {
     use crate::desk::holding::{PASSES_PER_TRANSFER, READING_PATIENCE};
 
     /// Takes all that a connection can get, if each of its transfers is `admitted` at once or else none is.
-    fn take_all(seats: &Seats, standing: &Arc<Standing>, admitted: bool) -> Vec<Seat> {
-        from_fn(|| seats.try_take(standing))
+    fn take_all(seats: &Seats, reputation: &Arc<Reputation>, admitted: bool) -> Vec<Seat> {
+        from_fn(|| seats.try_take(reputation))
             .inspect(|_| {
                 if admitted {
-                    standing.raise()
+                    reputation.raise()
                 }
             })
             .collect()
@@ -133,7 +133,7 @@ mod tests {
 
     #[test]
     fn one_good_transfer_buys_only_its_passes() {
-        let (seats, [stranger, client]) = (Seats::default(), <[Arc<Standing>; 2]>::default());
+        let (seats, [stranger, client]) = (Seats::default(), <[Arc<Reputation>; 2]>::default());
         let _open = take_all(&seats, &stranger, false);
         client.raise();
         assert_eq!(take_all(&seats, &client, false).len(), OWN_SEATS + PASSES_PER_TRANSFER);
@@ -152,7 +152,7 @@ mod tests {
 
     #[test]
     fn only_one_who_leaves_answers_unread_for_long_is_hoarding() {
-        let (seats, client, before) = (Seats::default(), Arc::<Standing>::default(), Instant::now());
+        let (seats, client, before) = (Seats::default(), Arc::<Reputation>::default(), Instant::now());
         let mut held = take_all(&seats, &client, false);
         let is_hoarding_later = || client.holding.is_hoarding(Instant::now() + READING_PATIENCE);
         assert!(!is_hoarding_later());

@@ -115,7 +115,7 @@ impl Waiter {
     /// Gives the last answer. The client may have left.
     pub(super) fn answer(self, outcome: Outcome) {
         if outcome.was_in_vain() {
-            self.seat.standing.lower();
+            self.seat.reputation.lower();
         }
         let _ = self.client.send(Answer {
             id: Some(self.id),
@@ -128,9 +128,9 @@ impl Waiter {
     /// The machine has taken the transfer. A copy of one that waits already costs its sender nothing, and so is held against it.
     pub(super) fn admit(&self, is_new: bool) {
         if is_new {
-            self.seat.standing.raise()
+            self.seat.reputation.raise()
         } else {
-            self.seat.standing.lower()
+            self.seat.reputation.lower()
         }
         if self.line.is_none() {
             let _ = self.client.send(Answer {

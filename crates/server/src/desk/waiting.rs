@@ -81,7 +81,7 @@ impl Waiting {
                 Admission::Banned => waiter.answer(Outcome::rejected(Code::Banned)),
                 Admission::Busy { retry_after } => {
                     // Only a transfer that is signed and funded is told this.
-                    waiter.seat.standing.raise();
+                    waiter.seat.reputation.raise();
                     waiter.answer(Outcome::Rejected { code: Code::Busy, retry_after: Some(retry_after) });
                 }
             }

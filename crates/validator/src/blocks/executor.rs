@@ -12,7 +12,7 @@ use tidewater_rotor::Contents;
 use tidewater_votor::Votor;
 
 use super::Output;
-use super::held::{Held, Standing};
+use super::held::{Held, Validation};
 use super::incoming::{Incoming, Made, OwnSlice};
 use crate::context::Context;
 use crate::policy::blocks::{BEHIND_SLOTS, KEPT_SLOTS};
@@ -35,7 +35,7 @@ impl Executor {
         let mut executor = Self { held: Held::new(ledger.tip().slot), ledger, incoming, unlogged, outputs };
         for block in logged {
             executor.outputs.push_back(Output::Header { block: block.id(), parent: block.header().parent });
-            executor.held.hold(block, Standing::Signed);
+            executor.held.hold(block, Validation::Signed);
         }
         executor.execute_waiting(cx);
         executor
@@ -124,7 +124,7 @@ impl Executor {
         cx.effects.write(Record::Block { header: *block.header(), parts });
         self.ledger.insert(draft, &block);
         self.on_executed(cx, &block);
-        self.held.hold(block.clone(), Standing::Executed);
+        self.held.hold(block.clone(), Validation::Executed);
         Some(block)
     }
 }
@@ -150,20 +150,20 @@ impl Executor {
         let record = Record::Block { header: *block.header(), parts };
         if self.held.is_proven(id) {
             cx.effects.write(record);
-            return self.held.hold(block, Standing::Final);
+            return self.held.hold(block, Validation::Final);
         }
         self.unlogged.insert(id, record);
         self.outputs.push_back(Output::Header { block: id, parent });
         let unchecked = batches.iter().filter(|_| !self.held.is_notarized(id));
         let checks = unchecked.map(|batch| cx.effects.check_signatures(Source::Fetched(id), batch)).sum();
-        self.held.hold(block, Standing::Checking(checks));
+        self.held.hold(block, Validation::Checking(checks));
         self.await_checks(cx, id, checks);
     }
 
     /// The fetched `block` waits for so many more checks.
     fn await_checks(&mut self, cx: &mut Context, block: BlockId, checks: usize) {
         self.held
-            .set_standing(block, if checks == 0 { Standing::Signed } else { Standing::Checking(checks) });
+            .set_standing(block, if checks == 0 { Validation::Signed } else { Validation::Checking(checks) });
         if checks == 0 {
             self.unlogged.remove(&block).into_iter().for_each(|record| cx.effects.write(record));
             self.execute_waiting(cx);
@@ -210,7 +210,7 @@ impl Executor {
             && body.ids().len() <= cx.chain.block_limit(header.slot)
             && (header.kind() == BlockKind::Suffix || parent.is_some_and(follows))
             && self.ledger.apply_all(&mut draft, body.ids(), body.transfers(), []).is_ok();
-        self.held.set_standing(block.id(), if valid { Standing::Executed } else { Standing::Invalid });
+        self.held.set_standing(block.id(), if valid { Validation::Executed } else { Validation::Invalid });
         if valid {
             self.ledger.insert(draft, block);
             self.outputs.push_back(Output::BlockSeen(block.clone()));
@@ -238,8 +238,8 @@ impl Executor {
     /// Goes on with the blocks whose change is here by now.
     pub(crate) fn on_changes(&mut self, cx: &mut Context) {
         for block in self.held.announcements.take_ready(&cx.chain) {
-            if let Some((_, Standing::Signed)) = self.held.get(block) {
-                self.held.set_standing(block, Standing::Signed);
+            if let Some((_, Validation::Signed)) = self.held.get(block) {
+                self.held.set_standing(block, Validation::Signed);
             }
         }
         self.execute_waiting(cx);
@@ -284,8 +284,8 @@ impl Executor {
                 self.advance(cx, slot);
             }
             Source::Fetched(block) => match self.held.get(block) {
-                Some((_, Standing::Checking(left))) if are_good => self.await_checks(cx, block, left - 1),
-                Some((_, Standing::Checking(_))) => self.held.set_standing(block, Standing::Invalid),
+                Some((_, Validation::Checking(left))) if are_good => self.await_checks(cx, block, left - 1),
+                Some((_, Validation::Checking(_))) => self.held.set_standing(block, Validation::Invalid),
                 _ => {}
             },
         }
@@ -303,7 +303,7 @@ impl Executor {
     /// Others have checked its signatures, so it no longer waits for us to.
     fn on_notarized(&mut self, cx: &mut Context, block: BlockId) {
         self.held.notarize(block);
-        if let Some((_, Standing::Checking(_))) = self.held.get(block) {
+        if let Some((_, Validation::Checking(_))) = self.held.get(block) {
             cx.effects.spare_checks(Source::Fetched(block));
             self.await_checks(cx, block, 0);
         }
@@ -321,7 +321,7 @@ impl Executor {
         }
         let is_needless = |source: &Source| match *source {
             Source::Slices(slot) => !self.incoming.get(&slot).is_some_and(Incoming::is_open),
-            Source::Fetched(block) => !matches!(held.get(block), Some((_, Standing::Checking(_)))),
+            Source::Fetched(block) => !matches!(held.get(block), Some((_, Validation::Checking(_)))),
         };
         for source in cx.effects.backlog().sources().into_iter().filter(is_needless) {
             cx.effects.count(Counter::ChecksAbandoned, 1);

@@ -17,7 +17,7 @@ pub(super) struct Claims {
 
 /// What a peer was doing when it gave the best of its answers that have counted.
 #[derive(Debug, Clone, Copy, Default, PartialEq, Eq, PartialOrd, Ord)]
-pub(super) enum Standing {
+pub(super) enum PeerState {
     #[default]
     Unheard,
     Starting,
@@ -26,7 +26,7 @@ pub(super) enum Standing {
 
 #[derive(Debug, Clone, Copy, Default)]
 struct Peer {
-    standing: Standing,
+    state: PeerState,
     unproven: Option<Claims>,
 }
 
@@ -51,15 +51,15 @@ impl Roll {
         &mut self,
         now: Time,
         interval: Duration,
-        wanted: impl Fn(ValidatorId, Standing) -> bool,
+        wanted: impl Fn(ValidatorId, PeerState) -> bool,
     ) -> Vec<ValidatorId> {
-        self.calls.next(now, interval, |id| wanted(id, self.peers[usize::from(id)].standing))
+        self.calls.next(now, interval, |id| wanted(id, self.peers[usize::from(id)].state))
     }
 
     /// Whether to ask `peer` out of turn, for it has just started and may have missed our hello.
     pub(super) fn greet(&mut self, now: Time, id: ValidatorId) -> bool {
         let peer = &self.peers[usize::from(id)];
-        let is_unheard = peer.standing == Standing::Unheard && peer.unproven.is_none();
+        let is_unheard = peer.state == PeerState::Unheard && peer.unproven.is_none();
         if is_unheard {
             self.calls.on_asked(now, id);
         }
@@ -79,29 +79,29 @@ impl Roll {
             if let Some(claims) =
                 peer.unproven.take_if(|it| it.finalized <= finalized && it.certified <= certified)
             {
-                peer.standing =
-                    peer.standing.max(if claims.voting { Standing::Voting } else { Standing::Starting });
+                peer.state =
+                    peer.state.max(if claims.voting { PeerState::Voting } else { PeerState::Starting });
                 self.finalized = self.finalized.max(claims.finalized);
                 self.certified = self.certified.max(claims.certified);
             }
         }
     }
 
-    /// The stake of the others that have answered in this standing or a better one.
-    pub(super) fn stake(&self, committee: &Committee, least: Standing) -> Stake {
+    /// The stake of the others that have answered in this state or a better one.
+    pub(super) fn stake(&self, committee: &Committee, least: PeerState) -> Stake {
         (0..)
             .zip(&self.peers)
-            .filter(|(_, peer)| peer.standing >= least)
+            .filter(|(_, peer)| peer.state >= least)
             .map(|(id, _)| committee.stake(id))
             .sum()
     }
 
-    pub(super) fn standing(&self, peer: ValidatorId) -> Standing {
-        self.peers[usize::from(peer)].standing
+    pub(super) fn state(&self, peer: ValidatorId) -> PeerState {
+        self.peers[usize::from(peer)].state
     }
 
     pub(super) fn unheard(&self) -> Vec<ValidatorId> {
-        let unheard = (0..).zip(&self.peers).filter(|(_, peer)| peer.standing == Standing::Unheard);
+        let unheard = (0..).zip(&self.peers).filter(|(_, peer)| peer.state == PeerState::Unheard);
         unheard.map(|(id, _)| id).filter(|&id| id != self.me).collect()
     }
 }
