@@ -40,7 +40,7 @@ use self::measure::{Latency, RAMP_US, SETTLE_US, Spans, slowest_per_s};
 const MAX_SEND_LAG_MS: f64 = 10.0;
 const NEAR_BOUNDARY_US: Micros = 2 * SECOND;
 
-/// The contents of `report.json`, whose keys `docs/reference/lab.md` explains.
+/// The contents of `report.json`, whose main keys `docs/reference/lab.md` explains.
 #[derive(Serialize)]
 pub struct Report {
     seed: u64,
@@ -51,15 +51,21 @@ pub struct Report {
     all: Latency,
     p99_settled_ms: Option<f64>,
     honest_p99_ms: Option<f64>,
+    /// Those that took effect.
     committee_changes: usize,
     boundary_p99_ms: Option<f64>,
+    /// When their boundary blocks were final.
     boundaries_s: Vec<f64>,
+    /// The fees in the checker's replay, which the audit holds against each validator's balance of the fee account.
     fees_paid: u64,
     final_per_s: Option<f64>,
+    /// The longest from a restart to a vote.
     rejoin_max_s: Option<f64>,
     send_lag_p99_ms: Option<f64>,
     void: bool,
+    /// Planned hosts and faults that never came. They fail the run.
     absent: Vec<String>,
+    /// The hosts that a fleet went on without.
     sick_hosts: BTreeMap<String, String>,
     #[serde(flatten)]
     tcp: machines::Tcp,
@@ -67,7 +73,9 @@ pub struct Report {
     unmet: Vec<String>,
     expectations: Vec<Judged>,
     promises: Vec<tidewater_checker::Promise>,
+    /// The transfers that were told `busy`, and when they were through.
     backlog: Option<Backlog>,
+    /// With `read_archive`, how long dropped blocks took.
     archived: Option<archived::Archived>,
     by_region: BTreeMap<String, Latency>,
     by_step: Vec<StepReport>,

@@ -11,6 +11,8 @@ use super::latency::Traced;
 use super::measure::Spans;
 use crate::record::trace::Mark;
 
+/// They end when the validator takes the transfer up, when it sends it, and when the leader has it; when the block closes,
+/// arrives, is checked, is voted for and is final; and when the receipt is verified.
 const STAGES: [&str; 9] = [
     "submitting",
     "holding",
