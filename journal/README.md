@@ -80,6 +80,7 @@ A page called *attacked* tells of an attempt to break a design, and is listed af
 
 - [Checking 1,200 votes](vote-checking.md): verifying votes late and in sums
 - [Votes through collectors](vote-collectors.md): fewer datagrams in a large committee
+- [Why two thresholds of size remain](two-size-thresholds.md): one would cost a committee of 112 its slots under overload
 - [Fewer small messages to all](small-messages.md): 208 witnesses against 96 with a reserve, and votes that go to all only when they must; partly *replaced*
 - [The witnesses, the collectors and the restarts, attacked](votes-attacked.md): answers that used up the pace, and what held
 
@@ -253,7 +254,7 @@ A page called *attacked* tells of an attempt to break a design, and is listed af
 - [Reviewing the speed work](reviewing-the-speed-work.md): a model review of the shortcuts that right answers rest on, and two forgeries by retired keys
 - [Proving the field code](proving-the-field-code.md): the proof, the fuzzing and the model review of our signature arithmetic
 - [What readers suspected of votes, restarts and stalls](suspected-votes.md): six suspicions, and one that is still undecided
-- [Shortening the manual](the-manual.md): what was cut, what moved, and why it misses its size
+- [Shortening the manual](the-manual.md): what was cut, what moved, and what code went with it
 - [The lab's crates](lab-crates.md): imports that run one way, and the check that keeps them so
 
 ## Measuring
