@@ -7,12 +7,22 @@ use std::path::{Path, PathBuf};
 
 use rustix::fs::{AtFlags, CWD, linkat};
 
+use crate::ValidatorKey;
+
 /// The text of a file that a person may have saved: UTF-8, or what its byte-order mark says.
+///
+/// It refuses a key file, because a parser's error would quote the key.
 pub fn read_text(path: &Path) -> io::Result<String> {
-    decode(File::open(path)?)
+    let text = decode(File::open(path)?)?;
+    // An account's key file has the same form as an operator's.
+    if ValidatorKey::parse(&text).is_some() {
+        let cause = "it has 64 hex digits, as a secret key does, so it is not shown; check the path";
+        return Err(io::Error::new(io::ErrorKind::InvalidData, cause));
+    }
+    Ok(text)
 }
 
-/// Like [`read_text`], for a file that is open. An error quotes none of the text, which may be a secret.
+/// Decodes as [`read_text`] does, and also takes a secret. An error quotes none of the text.
 pub fn decode(mut file: impl Read) -> io::Result<String> {
     let mut bytes = Vec::new();
     file.read_to_end(&mut bytes)?;

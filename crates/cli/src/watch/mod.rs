@@ -127,7 +127,9 @@ impl Watch {
 
     fn webhook(&self) -> Result<Option<Webhook>> {
         let Some((url, path)) = self.webhook.as_ref().zip(self.secret.as_ref()) else { return Ok(None) };
-        let secret = files::read_text(path)?.parse().with_context(|| path.display().to_string())?;
+        let name = || path.display().to_string();
+        let secret =
+            files::decode(&*files::read_bytes(path)?).with_context(name)?.parse().with_context(name)?;
         Ok(Some(Webhook::new(url, secret)?))
     }
 }
