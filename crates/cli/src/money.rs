@@ -115,8 +115,11 @@ pub(crate) fn shown(units: impl Into<u128>, currency: Option<Currency>) -> Strin
 /// Lines for `tidewater status`.
 pub(crate) fn describe_money(money: &MoneyStatus) -> Vec<String> {
     let show = |amount: Amount| shown(amount.0, money.currency);
-    let cap = money.max_accounts.map(|most| format!(" of at most {most}")).unwrap_or_default();
-    let mut lines = vec![format!("  supply     {}, in {}{cap} accounts", show(money.supply), money.accounts)];
+    let accounts = match money.max_accounts {
+        Some(most) => format!("{} of at most {most} accounts", money.accounts),
+        None => crate::genesis::counted(money.accounts, "account"),
+    };
+    let mut lines = vec![format!("  supply     {}, in {accounts}", show(money.supply))];
     lines.extend(
         money.max_fee.map(|most| format!("  fee        {}, and never above {}", show(money.fee), show(most))),
     );

@@ -186,3 +186,15 @@ fn a_second_proposal_waits_for_the_boundary_of_the_first() {
     chain.votes_in(2, [0]);
     assert_eq!(chain.status(0)["total_stake"], 3);
 }
+
+#[test]
+fn the_status_names_a_newcomer_that_cannot_be_reached() {
+    // With the default replay window, it stays a newcomer for over a minute.
+    let mut chain = Chain::prepare_with(&[3, 1], 1, "");
+    chain.launch();
+    chain.enroll(2, "di");
+    chain.propose("--admit 2.json=1", 0..3);
+    chain.enact();
+    let status = || String::from_utf8(chain.folder.run(&format!("status {}", chain.api())).stdout).unwrap();
+    eventually("its number", || status().contains("cannot reach validator 2 (which is joining"));
+}
