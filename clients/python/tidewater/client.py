@@ -113,7 +113,7 @@ class Client:
         return Balance(*await calls.start(self._connection.balance(address)))
 
     async def proven_balance(self, address: str) -> ProvenBalance:
-        """From a certified snapshot. If the balance has changed since the last, this waits for the next: about a minute."""
+        """From the next certified snapshot, which can take a minute. So it reflects every earlier receipt."""
         return ProvenBalance(*await calls.start(self._connection.proven_balance(address)))
 
     def watch(self, addresses: str | Iterable[str], start: int | str) -> Watch:

@@ -32,9 +32,9 @@ export class Balances {
 
   /** From the latest snapshot of a majority, or else from the first one that is late enough. */
   async proven(address: string, since: number | undefined, signal?: AbortSignal): Promise<ProvenBalance> {
-    const { chain, epochs, floor, validators } = this.tip;
+    const { chain, epochs, validators } = this.tip;
     const [path, least] = [`/v1/accounts/${address}/proof`, Math.max(this.#snapshotHeight, since ?? 0)];
-    const [answers, current] = [new Map<string, ProvenBalance>(), [] as Balance[]];
+    const answers = new Map<string, ProvenBalance>();
     const fetch = async (api: Api) => {
       const proof = BalanceProof.read(await api.request(path));
       await epochs.coverSlot(api, proof.snapshot.manifest.header.slot);
@@ -43,10 +43,9 @@ export class Balances {
     const question = async (api: Api, endIn = (_: number) => {}) => {
       if (since === undefined) {
         await epochs.onStatus(api, await api.request("/v1/status"));
-        const claim = await read(api, address, Math.max(floor, await this.tip.barrier(api)));
+        const barrier = await this.tip.barrier(api);
         // A liar could otherwise name a height that no snapshot will reach.
-        if (claim.height > this.tip.floor) await this.tip.proveAt(api, claim.height);
-        current.push(claim);
+        if (barrier > this.tip.floor) await this.tip.proveAt(api, barrier);
       }
       answers.set(api.url, await fetch(api));
       // One of two may be paused.
@@ -61,13 +60,10 @@ export class Balances {
     epochs.checkNoRival();
     const kept = [...answers.values()].filter(({ proof }) => chain.isInside(proof.snapshot.manifest.header));
     ensure(kept.length, "WrongEpoch", "only retired keys have proven a balance");
-    const claims = current.filter(({ height }) => height <= this.tip.floor);
     // The keys of an epoch that has ended may have leaked.
-    const present = since === undefined ? epochs.leastHeight : 0;
-    const wanted = ({ balance }: Balance) =>
-      Math.max(least, present, ...claims.filter((it) => it.balance !== balance).map((it) => it.height));
+    const wanted = since === undefined ? Math.max(this.tip.floor, epochs.leastHeight) : least;
     let latest = kept.reduce((best, other) => (other.height > best.height ? other : best));
-    while (latest.height < wanted(latest)) {
+    while (latest.height < wanted) {
       const next = latest.height + 1;
       const later = async (api: Api) => {
         const answer = await fetch(api.sparing().since(next));

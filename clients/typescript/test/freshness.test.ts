@@ -199,20 +199,19 @@ test("a balance of any age is asked for with min_height, unless the node does no
   }
 });
 
-test("a proven balance is not given while a node shows that it has changed since", async (context) => {
+test("a proven balance is not of a snapshot below the barrier, whether or not it has changed since", async (context) => {
   const { input, result } = (await readVectors()).balances.find((it: any) => it.valid);
   const height = input.proof.snapshot.manifest.header.height + 9;
-  let balance = result;
-  const node: Node = (url, request) =>
-    url.pathname.startsWith("/v1/accounts")
-      ? [200, url.pathname.endsWith("/proof") ? input.proof : { balance, height }]
-      : nodeAt(height)(url, request);
-  const failed = new AbortController();
-  const client = new Client(chain, [await balancer(context, [node])], { onFailure: (_, why) => failed.abort(why) });
-  assert.equal((await client.provenBalance(input.address)).balance, BigInt(result));
-  balance = `${result}1`;
-  await assert.rejects(client.provenBalance(input.address, failed.signal), { code: "catching_up" });
-  assert.equal((await client.provenBalanceSince(input.address, 0)).balance, BigInt(result));
+  for (const balance of [result, `${result}1`]) {
+    const node: Node = (url, request) =>
+      url.pathname.startsWith("/v1/accounts")
+        ? [200, url.pathname.endsWith("/proof") ? input.proof : { balance, height }]
+        : nodeAt(height)(url, request);
+    const failed = new AbortController();
+    const client = new Client(chain, [await balancer(context, [node])], { onFailure: (_, why) => failed.abort(why) });
+    await assert.rejects(client.provenBalance(input.address, failed.signal), { code: "catching_up" });
+    assert.equal((await client.provenBalanceSince(input.address, 0)).balance, BigInt(result));
+  }
 });
 
 test("a node of another chain cannot say that a paid transfer has no receipt", async (context) => {

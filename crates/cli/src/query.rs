@@ -26,7 +26,7 @@ pub(crate) struct Balance {
     address: Address,
     // Off by default. It makes a balance as hard to forge as a receipt; what the check costs was not measured. It is off
     // because the answer can take a minute. Turn it on when you do not trust the node. See journal/snapshots.md.
-    /// Take it from a certified snapshot, and check its proof. If it has changed since the last, wait up to a minute for the next
+    /// Wait up to a minute for the next certified snapshot, and check its proof. With --min-height 0, take the last at once
     #[arg(long)]
     proven: bool,
     // Off by default. It saves a round among the validators, and works while they cannot be reached. It is off because the

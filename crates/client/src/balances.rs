@@ -2,7 +2,6 @@
 
 use std::time::Duration;
 
-use parking_lot::Mutex;
 use tidewater_api::{Account, Code};
 use tidewater_chain::{Address, BalanceProof, Height, ProofError};
 use tokio::time::{Instant, sleep};
@@ -57,30 +56,22 @@ impl Client {
 
     /// An account's balance in a certified snapshot, and the proof, whose header says as of when.
     ///
-    /// An old snapshot has a good proof too, so this takes the latest of a majority of the validators, and asks each for its
-    /// [`Self::balance`] as well. If one says that the balance has changed since, it waits for the next snapshot, which can take
-    /// a minute, and [`crate::Timing::submit`] at most. So it does for a snapshot of an epoch that has ended, whose keys may have leaked.
+    /// An old snapshot has a good proof too, so a majority of the validators must pass a read barrier, and the snapshot is of that
+    /// height or later. On a chain that moves it is the next one, which can take a minute, and [`crate::Timing::submit`] at most.
     pub async fn proven_balance(&self, address: &Address) -> Result<(u64, BalanceProof), Error> {
-        let (least, current) = (self.snapshot_floor.get(), &Mutex::new(Vec::new()));
         let question = |validator| async move {
             self.serving(validator).await?;
-            let account = self.balance_from(validator, address, self.barrier(validator).await?).await?;
             // A liar could otherwise name a height that no snapshot will reach.
-            self.reach(validator, account.height).await?;
-            current.lock().push(account);
+            self.reach(validator, self.barrier(validator).await?).await?;
             self.balance_proof_from(validator, address).await
         };
-        let (began, mut answer) = (Instant::now(), self.latest_proof(question, least, None).await?);
+        let (began, mut answer) = (Instant::now(), self.latest_proof(question, 0, None).await?);
+        let current = self.floor.get();
         loop {
+            // The floor falls if retired keys turn out to have raised it.
+            let wanted = current.min(self.floor.get()).max(self.epochs.least_height());
             let height = answer.1.snapshot.height();
-            let wanted = current
-                .lock()
-                .iter()
-                .filter(|it| it.balance != answer.0 && it.height <= self.floor.get())
-                .map(|it| it.height)
-                .fold(least.max(self.epochs.least_height()), Height::max);
             if height >= wanted {
-                self.snapshot_floor.raise(height);
                 return Ok(answer);
             }
             if began.elapsed() >= self.timing.submit {

@@ -50,8 +50,6 @@ pub struct Client {
     pub(crate) roster: Arc<Roster>,
     /// The highest block that is proven final.
     pub(crate) floor: Arc<Floor>,
-    /// The latest snapshot that a balance has been given from.
-    pub(crate) snapshot_floor: Arc<Floor>,
     pub(crate) timing: Timing,
     pub(crate) at_till: bool,
 }
@@ -70,9 +68,8 @@ impl Client {
             epochs,
             verifier: Arc::new(CachingVerifier::new(chain.clone())),
             roster: Arc::new(Roster::new(chain.clone(), validators)),
-            floor: Floor::new(chain.clone()).into(),
+            floor: Floor::new(chain).into(),
             surveyed_at: Arc::default(),
-            snapshot_floor: Floor::new(chain).into(),
             timing,
             at_till: false,
         }

@@ -153,7 +153,7 @@ async fn a_node_of_another_chain_cannot_say_that_a_paid_transfer_has_no_receipt(
 }
 
 #[tokio::test]
-async fn a_proven_balance_waits_for_a_later_snapshot_only_if_the_balance_has_changed() {
+async fn a_proven_balance_waits_for_a_snapshot_at_the_barrier_whether_or_not_it_has_changed() {
     static ASKED: AtomicUsize = AtomicUsize::new(0);
     let snapshot = || if ASKED.fetch_add(1, Relaxed) < 2 { 2 } else { HEIGHT };
     let (balance, proof) =
@@ -161,11 +161,10 @@ async fn a_proven_balance_waits_for_a_later_snapshot_only_if_the_balance_has_cha
     assert_eq!((balance, proof.snapshot.height()), ((1..=HEIGHT).sum(), HEIGHT));
 
     let never_later = hasty(client(&[Conduct::default()]).await);
-    assert_eq!(never_later.proven_balance(&account_key(7).address()).await.unwrap().0, 0);
-    assert_eq!(
-        only_fault(never_later.proven_balance(&shop()).await),
-        Fault::Behind { height: 1, wanted: HEIGHT }
-    );
+    for account in [shop(), account_key(7).address()] {
+        let answer = never_later.proven_balance(&account).await;
+        assert_eq!(only_fault(answer), Fault::Behind { height: 1, wanted: HEIGHT });
+    }
 }
 
 /// Every block is dated 1970. Had the till waited for the silent to time out, it would add the blocks of all that time.

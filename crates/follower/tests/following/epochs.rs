@@ -150,7 +150,7 @@ async fn a_snapshot_of_a_retired_committee_proves_no_current_balance() {
     let client = client_of(&fresh(&stage).into(), &stage, Conduct::Emptying(wanted - 1)).await;
     let impatient = Timing { submit: std::time::Duration::ZERO, ..Timing::of(client.chain()) };
     let outcome = client.with_timing(impatient).proven_balance(&shop()).await;
-    assert_eq!(fault(outcome), Fault::Behind { height: wanted - 1, wanted });
+    assert_eq!(fault(outcome), Fault::Behind { height: wanted - 1, wanted: stage.world.height() });
 }
 
 #[tokio::test]
