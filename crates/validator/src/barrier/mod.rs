@@ -10,6 +10,8 @@
 //!
 //! *Byzantine stake cannot hold it up.* One that names too high a slot is merely not counted. Correct validators have 60%
 //! without it, and the final chain passes their slots as long as it grows.
+//!
+//! *Rounds overlap while finality is slow.* A question would otherwise wait for finality twice: in the round before, and in its own.
 
 use std::sync::Arc;
 use std::time::Duration;
@@ -20,7 +22,7 @@ use tidewater_votor::SKIP_AHEAD_WINDOWS;
 
 use crate::context::Context;
 use crate::lifecycle::{Calls, Lifecycle};
-use crate::policy::barrier::{QUESTION_LIFE, SMALL_INTERVALS, TIME_PER_PEER};
+use crate::policy::barrier::{OPEN_ROUNDS, QUESTION_LIFE, SMALL_INTERVALS, TIME_PER_PEER};
 use crate::view::View;
 use crate::{Command, Counter, Hello, Message, Recipients, Time, Welcome};
 
@@ -29,7 +31,9 @@ pub(crate) struct Barrier {
     /// The last question, if it came after the last round began.
     waiting: Option<u64>,
     asked_at: Time,
-    round: Option<Round>,
+    /// Those that have not passed, oldest first. Only the last sends hellos.
+    rounds: Vec<Round>,
+    /// When the last round began that has sent any.
     began_at: Option<Time>,
     /// What [`skipped_through`] last gave. It stays true as the tip moves.
     skipped_through: Slot,
@@ -43,6 +47,8 @@ struct Round {
     /// Who is asked.
     committee: Arc<Committee>,
     calls: Calls,
+    /// Whether every peer has been sent a hello.
+    has_gone_round: bool,
     /// What [`last_notar_slot`] makes of each validator's answer.
     answers: Vec<Option<Slot>>,
 }
@@ -56,14 +62,17 @@ impl Barrier {
         }
     }
 
-    /// A round that is under way begins again, among the new committee.
+    /// Rounds that are under way begin again as one, among the new committee.
     pub(crate) fn begin_epoch(&mut self) {
-        self.waiting = self.waiting.or(self.round.take().map(|round| round.ticket));
+        self.waiting = self.waiting.or(self.rounds.last().map(|round| round.ticket));
+        self.rounds.clear();
     }
 
     pub(crate) fn on_welcome(&mut self, from: ValidatorId, welcome: &Welcome) {
         // One that does not vote yet may be on an old disk.
-        if let Some(round) = self.round.as_mut().filter(|it| it.nonce == welcome.nonce && welcome.voting) {
+        let answered = self.rounds.iter().position(|it| it.nonce == welcome.nonce && welcome.voting);
+        // It was given after the earlier rounds began, too.
+        for round in &mut self.rounds[..answered.map_or(0, |place| place + 1)] {
             round.answers[usize::from(from)].get_or_insert(last_notar_slot(welcome));
         }
     }
@@ -71,48 +80,65 @@ impl Barrier {
     /// To be called on every tick.
     pub(crate) fn tick(&mut self, cx: &mut Context, view: View, lifecycle: &Lifecycle) {
         if cx.now >= self.asked_at + QUESTION_LIFE {
-            (self.waiting, self.round) = (None, None);
+            (self.waiting, self.rounds) = (None, Vec::new());
         }
         let is_free = self.is_free(cx, view.committee());
-        if let Some(ticket) = self.waiting.take_if(|_| is_free) {
+        let begun = self.waiting.take_if(|_| is_free);
+        if let Some(ticket) = begun {
             let (committee, nonce) = (view.committee().clone(), cx.rng.random());
             let (calls, answers) = (Calls::new(cx.me, committee.size()), vec![None; committee.size()]);
-            self.round = Some(Round { ticket, nonce, committee, calls, answers });
-            self.began_at = Some(cx.now);
+            self.rounds.push(Round { ticket, nonce, committee, calls, has_gone_round: false, answers });
             cx.effects.count(Counter::BarrierRounds, 1);
         }
         // We may begin to vote only in the midst of a round, and our stake may be needed.
-        if let Some(round) = self.round.as_ref().filter(|it| it.answers[usize::from(cx.me)].is_none()) {
+        if let Some(round) = self.rounds.last().filter(|it| it.answers[usize::from(cx.me)].is_none()) {
             self.on_welcome(cx.me, &lifecycle.welcome(view.votor(), round.nonce).0);
         }
-        if self.round.is_some() {
+        if !self.rounds.is_empty() {
             self.skipped_through = skipped_through(cx, view);
         }
         self.settle(cx, view.ledger().tip());
-        let Some(round) = &mut self.round else { return };
-        let retry = cx.spaced(cx.timing.hello_interval).max(interval(cx, &round.committee));
+        let Some(round) = self.rounds.last_mut() else { return };
+        if begun.is_some() {
+            self.began_at = Some(cx.now);
+        }
+        let retry = retry_interval(cx, &round.committee);
         let called = round.calls.next(cx.now, retry, |peer| round.answers[usize::from(peer)].is_none());
+        round.has_gone_round |= called.is_empty();
         if !called.is_empty() {
             let hello = Message::Hello(Box::new(Hello::for_barrier(round.nonce)));
             cx.effects.send_all(Recipients::Many(called.into()), vec![hello]);
         }
     }
 
-    /// Ends the round if enough answers count. To be called after an answer, and when the ledger has a new `tip`.
+    /// Ends the rounds in which enough answers count. To be called after an answer, and when the ledger has a new `tip`.
     pub(crate) fn settle(&mut self, cx: &mut Context, tip: &Header) {
         let reached = tip.slot.max(self.skipped_through);
-        let is_passed = |Round { committee, answers, .. }: &mut Round| {
-            let counted = (0..).zip(&*answers).filter(|(_, slot)| slot.is_some_and(|slot| slot <= reached));
+        let is_passed = |Round { committee, answers, .. }: &Round| {
+            let counted = (0..).zip(answers).filter(|(_, slot)| slot.is_some_and(|slot| slot <= reached));
             committee.reaches(counted.map(|(id, _)| committee.stake(id)).sum(), quorum::CERTIFICATE)
         };
-        if let Some(Round { ticket, .. }) = self.round.take_if(is_passed) {
-            cx.effects.push(Command::BarrierPassed { ticket, height: tip.height });
+        if let Some(place) = self.rounds.iter().rposition(is_passed) {
+            cx.effects.push(Command::BarrierPassed { ticket: self.rounds[place].ticket, height: tip.height });
+            self.rounds.drain(..=place);
         }
     }
 
     fn is_free(&self, cx: &Context, committee: &Committee) -> bool {
-        self.round.is_none() && self.began_at.is_none_or(|at| cx.now >= at + interval(cx, committee))
+        let gap = match self.rounds.last() {
+            None => interval(cx, committee),
+            Some(last) if last.has_gone_round && self.rounds.len() < OPEN_ROUNDS => {
+                retry_interval(cx, committee)
+            }
+            Some(_) => return false,
+        };
+        self.began_at.is_none_or(|at| cx.now >= at + gap)
     }
+}
+
+/// While a round is open, a peer is sent a hello so seldom.
+fn retry_interval(cx: &Context, committee: &Committee) -> Duration {
+    cx.spaced(cx.timing.hello_interval).max(interval(cx, committee))
 }
 
 /// The least time from the start of one round to that of the next.

@@ -145,3 +145,40 @@ fn a_small_committee_of_protocol_2_passes_barriers_back_to_back() {
     }
     assert!(asker.passed.iter().copied().eq(1..50), "{:?}", asker.passed);
 }
+
+#[test]
+fn a_question_does_not_wait_for_the_round_before_to_see_finality() {
+    let mut asker = Asker::among(10);
+    for (ticket, voted) in [(2, 1), (3, 1), (4, 2)] {
+        asker.hear(1..=6, Welcome { voted, ..AT_GENESIS });
+        asker.tick(20);
+        asker.ask(ticket);
+    }
+    asker.bench.certify(Claim::Skip(1));
+    asker.bench.commands();
+    asker.tick(1);
+    assert_eq!(asker.passed, [2]);
+}
+
+#[test]
+fn an_answer_counts_for_earlier_rounds_and_for_no_later_one() {
+    let mut asker = Asker::among(10);
+    let late = Welcome { nonce: asker.nonce, ..AT_GENESIS };
+    asker.tick(20);
+    asker.ask(2);
+    (1..=3).for_each(|peer| asker.barrier.on_welcome(peer, &late));
+    asker.hear(4..=6, AT_GENESIS);
+    assert_eq!(asker.passed, [1]);
+    asker.hear(1..=3, AT_GENESIS);
+    assert_eq!(asker.passed, [1, 2]);
+}
+
+#[test]
+fn endless_questions_in_a_stall_begin_only_a_few_rounds() {
+    let mut asker = Asker::among(10);
+    for ticket in 2..500 {
+        asker.hear(1..=9, Welcome { voted: 1, ..AT_GENESIS });
+        asker.ask(ticket);
+    }
+    assert_eq!((asker.hellos, asker.passed), (9 * OPEN_ROUNDS, vec![]));
+}
