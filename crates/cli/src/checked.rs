@@ -25,6 +25,11 @@ pub(crate) fn folder(variable: &str, in_home: &str) -> Option<PathBuf> {
     Some(named(variable).or_else(|| Some(named("HOME")?.join(in_home)))?.join("tidewater"))
 }
 
+/// Where this program keeps what it must remember between runs.
+pub(crate) fn state_folder() -> Option<PathBuf> {
+    folder("XDG_STATE_HOME", ".local/state")
+}
+
 fn open_in(folder: Option<&Path>, genesis: Genesis) -> Result<Chain, GenesisError> {
     let chain = Chain::reopen(genesis)?;
     let path = folder.map(|folder| folder.join(chain.id().to_string()));

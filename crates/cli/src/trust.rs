@@ -49,7 +49,7 @@ impl Trust {
     ) -> Result<Epochs> {
         let chain = Arc::new(files::read_chain(&genesis.path)?);
         let mut epochs = Epochs::new(chain.clone()).trusting(self.trusted.hash);
-        if let Some(folder) = crate::checked::folder("XDG_STATE_HOME", ".local/state") {
+        if let Some(folder) = crate::checked::state_folder() {
             epochs = epochs.remembered_in(folder.join(format!("{}.epochs", chain.id()))).map_err(escaped)?;
         }
         for path in files {

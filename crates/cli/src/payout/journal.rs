@@ -2,6 +2,8 @@
 //!
 //! A journal is a folder of numbered steps. Each is a file that appears whole or not at all, is on the disk before anything
 //! that it tells of is sent, and is never changed. So there is no torn end to repair, and any damage is an error.
+//!
+//! A copy of step 0 is kept in the user's state folder. Only that tells a journal which has lost every step from a new one.
 
 use std::fs::{self, File, TryLockError};
 use std::io::{self, BufWriter, Write};
@@ -63,6 +65,19 @@ impl Plan {
             begun: 0,
         }
     }
+
+    /// Where the copy of this step is kept for the journal in `folder`, if the user has a home.
+    fn spare_folder(&self, folder: &Path) -> Option<PathBuf> {
+        // It may be gone, and so may some of the folders above it.
+        let path = std::path::absolute(folder).ok()?;
+        let resolve = |above: &Path| Some(above.canonicalize().ok()?.join(path.strip_prefix(above).ok()?));
+        let path = PathBuf::from_iter(path.ancestors().find_map(resolve)?.components());
+        let name = Hash::of(&[
+            &encode(&(self.chain_id, self.sender, self.rows)),
+            path.as_os_str().as_encoded_bytes(),
+        ]);
+        Some(crate::checked::state_folder()?.join("payouts").join(name.to_string()))
+    }
 }
 
 pub(super) struct Journal {
@@ -76,6 +91,11 @@ pub(super) struct Journal {
 }
 
 impl Journal {
+    /// The folder with the copy of step 0, if this same payout has ever begun under `folder`.
+    pub(super) fn remains(folder: &Path, plan: &Plan) -> Option<PathBuf> {
+        plan.spare_folder(folder).filter(|spare| step_path(spare, 0).exists())
+    }
+
     /// Whether anything may have been sent under the journal in `folder`.
     pub(super) fn may_have_begun(folder: &Path) -> bool {
         last_step(folder).map_or(true, |last| last.is_some())
@@ -108,6 +128,15 @@ impl Journal {
             }
             Err(error) => Err(error).with_context(|| format!("cannot use {} as a journal", folder.display())),
         }
+    }
+
+    /// Gives a journal without steps its step 0 back, from its [`Self::remains`].
+    pub(super) fn recover(mut self, remains: &Path) -> Result<Self> {
+        if !self.has_begun() {
+            self.plan = Self::read(remains, self.plan.clone(), 0)?.plan;
+            self.write_step(&self.plan.clone())?;
+        }
+        Ok(self)
     }
 
     /// Reads a journal, and changes nothing.
@@ -208,6 +237,9 @@ impl Journal {
         if !self.has_begun() {
             self.write_step(&self.plan.clone())?;
         }
+        if self.steps == 1 {
+            self.keep_spare();
+        }
         self.record(places.iter().map(|&place| (place as u32, State::Signed(expires))).collect())
     }
 
@@ -253,8 +285,20 @@ impl Journal {
         Ok(())
     }
 
-    fn step_path(&self, step: u32) -> PathBuf {
-        self.folder.join(format!("{step:06}.step"))
+    /// A home that cannot be written, such as a service's, stops no payout.
+    fn keep_spare(&self) {
+        let keep = || -> Result<()> {
+            let spare = self.plan.spare_folder(&self.folder).context("there is no home folder")?;
+            fs::create_dir_all(&spare)?;
+            files::replace(&step_path(&spare, 0), &fs::read(step_path(&self.folder, 0))?)?;
+            Ok(files::sync(&spare)?)
+        };
+        if let Err(error) = keep() {
+            crate::output::note(&format!(
+                "warning: cannot note this payout outside its journal ({error}), so the loss of the whole journal would \
+                 go unnoticed; set XDG_STATE_HOME to a folder that can be written"
+            ));
+        }
     }
 
     fn checksum(&self, step: u32, body: &[u8]) -> Hash {
@@ -264,7 +308,7 @@ impl Journal {
 
     /// It fails if the step exists. So where locks do not work, as on some network disks, a second run stops before it sends.
     fn write_step(&mut self, value: &impl BorshSerialize) -> Result<()> {
-        let (path, body) = (self.step_path(self.steps), encode(value));
+        let (path, body) = (step_path(&self.folder, self.steps), encode(value));
         let bytes = [&self.checksum(self.steps, &body).0[..], &body].concat();
         tidewater_node::files::create(&path, &bytes, 0o666)
             .with_context(|| format!("cannot write {}", path.display()))?;
@@ -273,7 +317,7 @@ impl Journal {
     }
 
     fn read_step<T: BorshDeserialize>(&self, step: u32) -> Result<T> {
-        let path = self.step_path(step);
+        let path = step_path(&self.folder, step);
         let read = || match fs::read(&path)?.split_first_chunk() {
             Some((sum, body)) if *sum == self.checksum(step, body).0 => Ok(borsh::from_slice(body)?),
             _ => bail!("it is damaged"),
@@ -286,6 +330,10 @@ impl Journal {
             )
         })
     }
+}
+
+fn step_path(folder: &Path, step: u32) -> PathBuf {
+    folder.join(format!("{step:06}.step"))
 }
 
 /// Where the receipts of `step` are, within the journal.
@@ -323,7 +371,7 @@ fn a_step_that_is_cut_off_or_changed_anywhere_is_refused() {
     journal.sign(&[0, 1], 150).unwrap();
     journal.settle(&[], &[(1, 150)]).unwrap();
     let read = || Journal::read(folder.path(), plan.clone(), 2).map(|it| it.states);
-    for path in (0..journal.steps).map(|step| journal.step_path(step)) {
+    for path in (0..journal.steps).map(|step| step_path(folder.path(), step)) {
         let whole = fs::read(&path).unwrap();
         for at in 0..whole.len() {
             let mut changed = whole.clone();

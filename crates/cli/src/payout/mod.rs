@@ -51,7 +51,7 @@ pub(crate) struct Payout {
     /// Make every check, and neither send nor write anything
     #[arg(long)]
     dry_run: bool,
-    /// Whether the journal was restored from a backup [default: search the chain for the lines that it calls unpaid, and
+    /// Whether the journal was restored from a backup, or lost [default: search the chain for the lines that it calls unpaid, and
     /// stop if one is found]
     #[arg(long, value_name = "ANSWER", conflicts_with = "dry_run")]
     restored: Option<Restored>,
@@ -85,13 +85,37 @@ impl Payout {
         checks::check_rows(&rows, key.address())
             .map_err(|error| anyhow!("{}, {error}", self.file.display()))?;
         let plan = Plan::new(client.chain().id(), key.address(), &rows);
-        let journal =
-            if self.dry_run { Journal::read } else { Journal::open }(&self.journal, plan, rows.len())?;
+        let journal = self.open_journal(plan, rows.len())?;
         let bar = progress("Paying", rows.len() as u64);
         let (restored, reasons) = (self.restored, RefCell::default());
         let is_searched = Cell::new(!journal.has_begun() || restored == Some(Restored::No));
         let run = Run { client, key, rows, journal: journal.into(), restored, is_searched, reasons, bar };
         if self.dry_run { self.rehearse(out, &run).await } else { self.finish(out, &run).await }
+    }
+
+    /// A journal without steps is new, unless the user or the copy of its step 0 says that it has lost them.
+    fn open_journal(&self, plan: Plan, rows: usize) -> Result<Journal> {
+        let (folder, open) = (&self.journal, if self.dry_run { Journal::read } else { Journal::open });
+        if Journal::may_have_begun(folder) {
+            return open(folder, plan, rows);
+        }
+        let lost = match (self.restored, Journal::remains(folder, &plan)) {
+            (Some(Restored::No), _) | (None, None) => return open(folder, plan, rows),
+            (Some(Restored::Yes), Some(remains)) => {
+                open(folder, plan, rows).and_then(|it| it.recover(&remains))
+            }
+            (Some(Restored::Yes), None) => Err(anyhow!(
+                "{} has no step, and this user has no note of such a payout, so it is not known which lines are paid. \
+                 Restore a later backup, or pay those that the sender's statement lacks from another file",
+                folder.display()
+            )),
+            (None, Some(_)) => Err(anyhow!(
+                "a payout of these lines was begun under {}, which has since lost its steps.\nAdd `--restored yes` to \
+                 pay only the lines that are not on the chain. If all are to be paid once more, add `--restored no`.",
+                folder.display()
+            )),
+        };
+        lost.map_err(Failure::unfinished)
     }
 
     async fn rehearse(&self, out: Output, run: &Run) -> Result<()> {
@@ -152,7 +176,7 @@ impl Payout {
         })?;
         out.show(
             &format!(
-                "All {lines} lines are paid, {total} in all; {before} were paid before this run.\nResults: {}",
+                "All {lines} lines are paid, {total} in all; {before} had their receipts before this run.\nResults: {}",
                 path.display()
             ),
             &json!({ "lines": lines, "paid": paid, "paid_before": before, "total": total.to_string(), "results": path.to_string_lossy() }),

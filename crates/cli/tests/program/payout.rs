@@ -5,7 +5,7 @@ use std::net::TcpListener;
 
 use tidewater_chain::testing::account_key;
 
-use crate::common::{Folder, free_ports};
+use crate::common::{Folder, Process, free_ports};
 
 /// More than one batch.
 const LINES: u64 = 4_500;
@@ -129,4 +129,56 @@ fn a_journal_that_is_restored_from_a_backup_pays_no_line_again() {
     restore("meant-twice");
     folder.ok(&format!("{} --restored no", pay("journal/begun-with.csv", "meant-twice")));
     assert_eq!(balance(&folder, shop, &api), 6 * AMOUNT);
+}
+
+/// A chain, and a user with a home who has paid two lines once. The journal is then put back as it was before: absent.
+struct LostJournal {
+    _devnet: Process,
+    folder: Folder,
+    api: String,
+}
+
+impl LostJournal {
+    fn new() -> Self {
+        let (folder, port, shop) = (Folder::new(), free_ports(2), account_key(101).address());
+        folder.write("rent.csv", format!("{shop},{AMOUNT},May\n{shop},{AMOUNT},\n"));
+        let lost = Self { _devnet: folder.devnet(1, port).0, folder, api: format!("127.0.0.1:{port}") };
+        assert_eq!(lost.pay("journal"), (0, 2));
+        lost.remove("journal");
+        lost
+    }
+
+    fn remove(&self, name: &str) {
+        fs::remove_dir_all(self.folder.path(name)).unwrap();
+    }
+
+    /// The exit status, and how many lines the shop has been paid in all.
+    fn pay(&self, journal: &str) -> (i32, u64) {
+        let Self { folder, api, .. } = self;
+        let mut pay =
+            folder.command(&format!("pay rent.csv --key alice.key --api {api} --journal {journal}"));
+        let status = pay.env("HOME", folder.path("home")).output().unwrap().status;
+        (status.code().unwrap(), balance(folder, account_key(101).address(), api) / AMOUNT)
+    }
+}
+
+#[test]
+fn a_journal_that_has_lost_every_step_pays_no_line_again() {
+    let lost = LostJournal::new();
+    assert_eq!(lost.pay("./journal/ --dry-run"), (3, 2));
+    assert!(!lost.folder.path("journal").exists());
+    assert_eq!(lost.pay("journal"), (3, 2));
+    assert_eq!(lost.pay("journal --restored yes"), (0, 2));
+    assert_eq!(lost.folder.read("journal/results.csv").matches(",paid,").count(), 2);
+    lost.remove("journal");
+    assert_eq!(lost.pay("journal --restored no"), (0, 4));
+}
+
+/// A limit: every file and every block is as it would be for a second payout that is meant, from a new machine.
+#[test]
+fn a_payout_is_paid_again_if_its_journal_and_the_home_folder_both_go_back() {
+    let lost = LostJournal::new();
+    lost.remove("home");
+    assert_eq!(lost.pay("journal --restored yes"), (3, 2));
+    assert_eq!(lost.pay("journal"), (0, 4));
 }
