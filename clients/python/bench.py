@@ -42,7 +42,7 @@ async def live(url: str) -> None:
             await client.submit(await client.sign(payer, order))
         with timed("a balance"):
             await client.balance(payer.address)
-    for count in [100, 10_000] * 3:
+    for count in [100, 1_000, 10_000] * 3:
         with timed(f"pay {count:,}"):
             async for _transfer, outcome in client.submit_many(client.sign_many(payer, [order] * count)):
                 if isinstance(outcome, Error):

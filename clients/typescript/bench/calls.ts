@@ -1,10 +1,8 @@
 // Prints the table of calls in BENCHMARKS.md for a genesis of so many validators, in milliseconds, as median (worst).
 //
-//     cargo build --release -p tidewater-cli -p tidewater-client --bins --examples
-//     pip install ./clients/python
 //     node dist/bench/calls.js VALIDATORS [offline]
 //
-// The live calls go to one validator that holds 99% of the stake. It needs ports 8700, 8701 and 8600, and /run/tidewater.
+// tools/bench-calls builds what it needs, and runs it. The live calls go to one validator that holds 99% of the stake.
 
 import { execFileSync, spawn } from "node:child_process";
 import { once } from "node:events";
@@ -150,7 +148,7 @@ async function live(): Promise<void> {
   tidewater(`balance ${receivers[0]}`);
   timeProgram("a balance", 9, () => `balance ${receivers[0]}`, "live");
   timeProgram("pay one", 9, () => `transfer --key payer.key --to ${receivers[0]} --amount 1000`, "live");
-  for (const count of [100, 10_000]) {
+  for (const count of [100, 1_000, 10_000]) {
     write(
       "live/lines.csv",
       receivers

@@ -97,7 +97,7 @@ async fn live(url: &str) -> Result<()> {
         client.balance(&key.address()).await?;
         report("a balance", began);
     }
-    for (count, call) in [(100, "pay 100"), (10_000, "pay 10,000")].repeat(3) {
+    for (count, call) in [(100, "pay 100"), (1_000, "pay 1,000"), (10_000, "pay 10,000")].repeat(3) {
         let (began, model) = (Instant::now(), order().await?);
         let sign = |_| key.sign(&chain.id(), Payment { reference: Reference(rand::random()), ..model });
         let mut outcomes = std::pin::pin!(client.submit_many(stream::iter(0..count).map(sign)));
