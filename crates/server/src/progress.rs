@@ -1,5 +1,6 @@
 //! How far the backend has come, and what it tells the API on the way.
 
+use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, AtomicU64, Ordering::SeqCst};
 use std::time::{Duration, Instant, UNIX_EPOCH};
@@ -74,10 +75,12 @@ pub struct Progress {
     serving: AtomicBool,
     disk: Mutex<Disk>,
     pub(crate) vigil: Vigil,
-    /// The last block that the archive can prove final. It trails the last one announced by milliseconds.
+    /// The last block that the archive can prove final. It trails the last one announced by up to two syncs.
     pub archived: watch::Sender<Height>,
     /// The last block for which a receipt may have been given.
     announced: AtomicU64,
+    /// The proofs of the last few blocks announced.
+    latest_proofs: watch::Sender<BTreeMap<Height, SharedProof>>,
     /// The uptime at which it was announced, less how far its leader's clock reading then was from ours.
     pub(crate) dated: Mutex<Option<Duration>>,
     pub(crate) senders: Mutex<Senders>,
@@ -97,6 +100,7 @@ impl Progress {
             vigil: Vigil::new(uptime()),
             archived: watch::Sender::new(height),
             announced: height.into(),
+            latest_proofs: watch::Sender::default(),
             dated: Mutex::default(),
             senders: Mutex::default(),
             events: broadcast::Sender::new(MAX_UNREAD_EVENTS),
@@ -151,6 +155,17 @@ impl Progress {
         self.archived.subscribe().wait_for(|&reached| reached >= height).await.map_or(0, |reached| *reached)
     }
 
+    /// Waits, however long it takes, until the block at `height` can be proven. Gives its proof if the archive cannot yet, so
+    /// that a proof waits for the disk no more than a receipt does.
+    pub(crate) async fn wait_until_provable(&self, height: Height) -> Option<SharedProof> {
+        let mut latest = self.latest_proofs.subscribe();
+        tokio::select! {
+            biased;
+            _ = self.wait_until_archived(height) => None,
+            proofs = latest.wait_for(|it| it.contains_key(&height)) => proofs.ok()?.get(&height).cloned(),
+        }
+    }
+
     /// Has the receipts of the next final block given. `finality_ms` is asked once they are on their way.
     pub fn announce(
         &self,
@@ -165,8 +180,12 @@ impl Progress {
         let age =
             UNIX_EPOCH.elapsed().unwrap_or_default().abs_diff(Duration::from_millis(header.time.leader_ms));
         *self.dated.lock() = uptime().checked_sub(age);
-        self.notify(Notice::Final { block: block.clone(), proof, at })?;
+        self.notify(Notice::Final { block: block.clone(), proof: proof.clone(), at })?;
 
+        self.latest_proofs.send_modify(|proofs| {
+            proofs.insert(header.height, proof);
+            proofs.retain(|&height, _| height + Height::from(NEAR_TIP_SLOTS) > header.height);
+        });
         self.senders.lock().on_final(block.body().transfers());
         self.metrics.count_block(&header, rounds, direct);
         self.publish(Event::Final { header, hash, rounds, direct, finality_ms: finality_ms(at) });
@@ -209,6 +228,7 @@ impl Progress {
 
 #[cfg(test)]
 mod tests {
+    use futures_util::FutureExt;
     use tidewater_chain::testing::TestChain;
     use tidewater_chain::{Body, Claim, FinalityProof, Header};
 
@@ -239,15 +259,31 @@ mod tests {
         assert!(!progress.has_lost_disk());
     }
 
+    fn first_block() -> (Arc<Block>, Arc<FinalityProof>) {
+        let test = TestChain::new(&[1]);
+        let block = Arc::new(Block::seal(&test.chain.id(), 1, &Header::GENESIS, 1, Body::default()));
+        let finality = Finality::OneRound(test.certificate(Claim::FastFinal(block.id()), &[0]));
+        let proof = Arc::new(FinalityProof { header: *block.header(), descendants: Vec::new(), finality });
+        (block, proof)
+    }
+
+    #[test]
+    fn a_proof_comes_from_memory_from_its_announcement_until_the_archive_has_it() {
+        let ((block, proof), (progress, _notices)) = (first_block(), Progress::new(0, Arc::default()));
+        let mut early = std::pin::pin!(progress.wait_until_provable(1));
+        assert!(early.as_mut().now_or_never().is_none());
+        progress.announce(block, proof.clone().into(), |_| None).unwrap();
+        assert_eq!(early.now_or_never().flatten().map(|it| it.whole()), Some(proof));
+        progress.archived.send_replace(1);
+        assert!(matches!(progress.wait_until_provable(1).now_or_never(), Some(None)));
+    }
+
     /// A validator holds the blocks of a stretch already, so no pause in catching up slows them. The API takes notices only
     /// once there is no room for more.
     #[test]
     fn a_long_stretch_that_becomes_final_at_once_waits_for_a_slow_api() {
         const BLOCKS: usize = 45_000;
-        let (test, (progress, mut notices)) = (TestChain::new(&[1]), Progress::new(0, Arc::default()));
-        let block = Arc::new(Block::seal(&test.chain.id(), 1, &Header::GENESIS, 1, Body::default()));
-        let finality = Finality::OneRound(test.certificate(Claim::FastFinal(block.id()), &[0]));
-        let proof = Arc::new(FinalityProof { header: *block.header(), descendants: Vec::new(), finality });
+        let ((block, proof), (progress, mut notices)) = (first_block(), Progress::new(0, Arc::default()));
         let announce = move |_| progress.announce(block.clone(), proof.clone().into(), |_| None);
         let (core, mut taken) = (std::thread::spawn(move || (0..BLOCKS).try_for_each(announce)), 0);
         while !core.is_finished() {

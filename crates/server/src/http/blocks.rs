@@ -90,7 +90,11 @@ pub(super) async fn follow(
     }
     let form = Form::new(&headers, query.transfers, query.descendants);
     let blocks = unfold((api, query.from.max(1)), move |(api, height)| async move {
-        api.node.archived(height).await;
+        if form.transfers {
+            api.node.archived(height).await;
+        } else {
+            api.node.provable(height).await;
+        }
         loop {
             match read(&api, height, form).await {
                 Ok(bytes) => return Some((bytes, (api, height + 1))),

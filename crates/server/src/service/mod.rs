@@ -9,7 +9,7 @@ use std::sync::atomic::Ordering::SeqCst;
 
 use tidewater_api::{BarrierQuery, Code, Event, MinHeightQuery, Problem};
 use tidewater_archive::MAX_QUESTIONS;
-use tidewater_chain::{Chain, Evidence, Height};
+use tidewater_chain::{Chain, Evidence, Height, SharedProof};
 use tidewater_store::Archive;
 use tokio::sync::broadcast;
 use tokio::time::timeout;
@@ -129,6 +129,11 @@ impl Service {
     /// See [`Progress::wait_until_archived`].
     pub(crate) async fn archived(&self, height: Height) -> Height {
         self.progress.wait_until_archived(height).await
+    }
+
+    /// See [`Progress::wait_until_provable`].
+    pub(crate) async fn provable(&self, height: Height) -> Option<SharedProof> {
+        self.progress.wait_until_provable(height).await
     }
 
     pub(crate) fn busiest_senders(&self) -> Vec<tidewater_api::BusySender> {

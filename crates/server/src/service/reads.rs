@@ -77,6 +77,9 @@ impl Service {
 
     /// The proof of the final block at `height`.
     pub(crate) async fn proof(&self, height: Height) -> Result<FinalityProof, Problem> {
+        if let Some(proof) = timeout(PATIENCE, self.provable(height)).await.map_err(|_| Code::Busy)? {
+            return Ok(Arc::unwrap_or_clone(proof.whole()));
+        }
         match self.read_held(height, move |archive| archive.proof(height)).await? {
             Ok(proof) => proof.ok_or(Code::Unavailable.into()),
             Err(_) => self.recall_proof(Question::Proof(height)).await,
