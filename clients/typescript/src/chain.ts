@@ -79,6 +79,8 @@ export class Chain {
   readonly genesis: Genesis;
   /** That of the genesis. */
   readonly totalStake: bigint;
+  /** What each transfer held when its signature passed. One that was signed here is not checked again to be sent. */
+  readonly #wellSigned = new WeakMap<Transfer, string>();
   #epochs: Epoch[];
 
   /**
@@ -263,7 +265,12 @@ export class Chain {
 
   isSigned(transfer: Transfer): boolean {
     const { payment, signature } = Transfer.read(transfer);
-    return edVerify(signature, this.#paymentMessage(payment), bytesToHex(keyOf(payment.sender)));
+    const message = this.#paymentMessage(payment);
+    const contents = bytesToHex(message) + signature;
+    if (this.#wellSigned.get(transfer) === contents) return true;
+    const isValid = edVerify(signature, message, bytesToHex(keyOf(payment.sender)));
+    if (isValid) this.#wellSigned.set(transfer, contents);
+    return isValid;
   }
 
   blockId(header: Header): BlockId {

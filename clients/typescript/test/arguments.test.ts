@@ -117,3 +117,12 @@ test("a call refuses what is no signal, and a position that a number has changed
   await assert.rejects(client.statement(receiver, JSON.parse("5.10")), MALFORMED);
   await assert.rejects(client.receipt(null), MALFORMED);
 });
+
+test("a transfer that is changed after its signature has passed is checked again", () => {
+  for (const change of [(it: any) => (it.payment.amount = "7"), (it: any) => (it.signature = "11".repeat(64))]) {
+    const signed = chain.sign(account, transfer.payment);
+    assert.ok(chain.isSigned(signed));
+    change(signed);
+    assert.ok(!chain.isSigned(signed));
+  }
+});
