@@ -45,10 +45,17 @@ A match stops the run by default, because the same address, amount and reference
 Three more faults came from following the guide. A file that was sorted in place after a kill left no way to finish, so the journal keeps a copy of the rows. Unpaid rows copied from the results were paid with
 the apostrophe in their references. And a spreadsheet saves the rows that a filter hides, so rows whose outcome is `paid` or `undecided` are now refused.
 
+## A backup from before the first step
+
+Such a journal is empty or absent, so it looked new, and paid everything again with status 0, even with `--restored yes`. The chain cannot decide it: the same lines may be next month's, a line's reference may come from the lost salt, and a validator cannot list an account's past.
+So the mark outside the folder was built after all. It is a copy of step 0 in the user's state folder, named by the chain, the sender, the rows and the journal's path. With the salt and the first height it can mend as well as refuse.
+Without a mark, `--restored yes` on an empty journal is refused. The price: to pay one file again under one name takes `--restored no`, and each payout leaves a small file.
+
+If the mark goes back too, every file and block is as for a second payout that is meant, so no program can refuse one and make the other.
+
 ## What is open
 
 - Power cuts are reasoned about, and were not tested.
-- A backup from before the first step is a new journal, and pays everything again.
 - The search for a restored journal's transfers saves no progress, and without a follower it reads every block of the pause.
 - After a late restart, many expired lines wait for the window's blocks to be read, and each batch reads them for itself.
 - TypeScript pays about 200 a second in Chromium, for it checks each signature twice, in JavaScript.

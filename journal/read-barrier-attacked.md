@@ -38,6 +38,10 @@ A node with a wrong clock pays a barrier for every plain read. We first asked fo
 So the client also asks each node for the current balance, and waits if one differs. A liar can then cost a minute, but no more, for it must prove the height that it names.
 This also rejects an old proof from another node behind the same balancer.
 
+*That was wrong, and it now always waits.* `everyday` broke B15, D55, D76 and D82: an unchanged balance came with its snapshot's height, below receipts that were already out. And that it was unchanged was only the nodes' word.
+To print their height beside the old proof would have passed the check, but called a claim proven. So both clients wait for a snapshot at or above the barrier, and ask for no other balance.
+An idle account now pays the wait too, up to 51 s by default, and in a stall the call fails. `--min-height 0` still answers at once. All four promises held in `everyday` afterwards.
+
 **Half of a follower's sources.** With two sources, a liar lowered a barrier from 13 to 3 while the honest one's stream was a second late. A strict majority would make two sources less available than one.
 So when exactly half have answered, the round waits three slots for another source that still counts. If the honest half is out of reach, the liar still wins.
 

@@ -55,6 +55,28 @@ In those runs a round began and ended only on a tick. It now begins with the que
 
 On a busier machine `tidewater balance` took a median of 19 ms with its barrier, 20 ms in 0.1.0, and 202 ms back to back. The last row is the limit on rounds: peers answer 16 questions a second, and lost votes need some of those. To read many balances, ask for one barrier and pass it as `min_height`.
 
+## Rounds that overlap
+
+In `slow-disks` a healthy validator once passed no barrier for 10.5 s. A round ends only when the slots that its answers name are final, and the next began only then. So a question waited for finality twice, which with syncs of 900 ms can outlast a request's 3 s.
+A client that asks again at once finds its own last round in the way. Now the next round begins after a retry's interval, if every peer has been asked, and an answer counts for all earlier rounds. Eight may be open, so a stall draws eight rounds and no more.
+
+| barriers during the slow syncs, on a saturated machine | asked | refused | median | 90th percentile |
+|---|---|---|---|---|
+| one round at a time; one run | 113 | 2 | 1,070 ms | 2,650 ms |
+| overlapping; two runs, the second beside that one | 143, 137 | 0 | 870, 900 ms | 1,290, 1,250 ms |
+
+The 10 s itself did not recur in that control, so this cause is inferred. The two runs also had [a patch of the lab's retries](bugs/bug-94-slow-resending.md); a third without it gave 940 and 1,310 ms.
+
+**What is inherent among 1,200.** The table of calls had 1.2 s for a balance. Its validator holds 99% and asks nobody, yet each round held back the next. Only a round that sends hellos does so now. **That gains a real committee nothing.**
+There a read needs a round trip to 60% of the stake, and then the finality of what they have voted for, so 50 ms is out of reach across continents. The hellos leave at 1,600 a second, which adds 0.45 s for 720 equal peers.
+Back to back it stays at 1.2 s, which is the limit of one hello to each peer in that time. One barrier and `min_height` avoid that. These are arithmetic, and these were turned down on paper:
+
+| option | gain | against it |
+|---|---|---|
+| Ask the largest stakes first | 0.18 s, with the profile's stakes | At the start of a stall all would ask the same 32 at once, at the desk that answers for lost votes |
+| Let a few rounds come in a burst | A short series of reads, such as the benchmark's nine | None for a steady reader, and several times the peak at each peer |
+| Reuse a round for a while, as a lease | All of it | A receipt from that while would be missed |
+
 ## Followers
 
 A barrier is unsigned, so a follower needs half of its sources, and counts each once it has reached that height. Rounds are shared for each count of hops: with one queue, a ring would wait for itself.

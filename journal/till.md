@@ -42,6 +42,20 @@ A transfer lives for 4.8 s. Less would not outlast a silent first validator (1.2
 The client used to go round the validators, and wait for all of them before the next round. One that was paused held each round for 9.6 s. Now each is asked again on its own. And a till does not
 wait to be told `expired`: after three slots it opens a stream that waits for the last block.
 
+## Slow syncs
+
+`slow-disks` kept breaking D46, and we blamed the chain's pace and the TypeScript client's start. A log of one till's requests showed otherwise: after the barrier, the proof of that very block took up to 2.3 s.
+It was read from the log, which says what it holds only between syncs, while receipts with the same proof leave from memory. A till needs two proofs: of the height that it signs by, and of its last block.
+The server now keeps the last 25 proofs, and gives one of those until the log has it.
+
+| the slowest no, in seconds | the machine's load | `tidewater` | TypeScript |
+|---|---|---|---|
+| before; one run | 150 | 10.3 | 13.6 |
+| with [overlapping barriers](read-barrier.md#rounds-that-overlap); two runs | 150 | 10.6, 9.7 | 10.9, 12.4 |
+| and proofs from memory | 90 | 7.4 | 8.7 |
+
+The blocks come no sooner, so `slow_syncs_leave_a_till_half_of_its_ten_seconds` stays an expected failure.
+
 ## Measured
 
 [BENCHMARKS.md](../BENCHMARKS.md#how-long-does-a-till-wait) has the three runs that count. A no takes 5 to 6 s on a chain that keeps its pace, liars or not. On one that is overloaded it takes as long as
