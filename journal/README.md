@@ -255,6 +255,7 @@ A page called *attacked* tells of an attempt to break a design, and is listed af
 - [Proving the field code](proving-the-field-code.md): the proof, the fuzzing and the model review of our signature arithmetic
 - [What readers suspected of votes, restarts and stalls](suspected-votes.md): six suspicions, and one that is still undecided
 - [Shortening the manual](the-manual.md): what was cut, what moved, and what code went with it
+- [Trying the guide, as a newcomer](trying-the-guide.md): a model ran its commands, and an error printed a secret key
 - [The lab's crates](lab-crates.md): imports that run one way, and the check that keeps them so
 
 ## Measuring
