@@ -21,6 +21,7 @@ const [RELEASE, API] = [join(PACKAGE, "../../target/release"), "http://127.0.0.1
 const FOLLOWER = "http://127.0.0.1:8701";
 const INTERFACES = ["`tidewater`", "Rust", "Python", "Node.js", "Chromium"] as const;
 const folder = mkdtempSync(join(tmpdir(), "tidewater-calls-"));
+const env = { XDG_CACHE_HOME: folder, XDG_STATE_HOME: folder };
 const cleanUps: (() => unknown)[] = [() => rmSync(folder, { recursive: true })];
 const context = { after: (step: () => unknown) => cleanUps.unshift(step) } as unknown as TestContext;
 const table = new Map<string, number[][]>();
@@ -39,7 +40,7 @@ function note(by: (typeof INTERFACES)[number], timings: timed.Timing[]): void {
 const run = (program: string, line: string, cwd = "."): string =>
   execFileSync(join(RELEASE, program), line.split(" "), {
     cwd: join(folder, cwd),
-    env: { XDG_CACHE_HOME: folder },
+    env,
     encoding: "utf8",
   }).trim();
 const read = (name: string): string => readFileSync(join(folder, name), "utf8");
@@ -84,7 +85,7 @@ async function offline(): Promise<void> {
 }
 
 function start(line: string) {
-  const options = { cwd: join(folder, "live"), env: { XDG_CACHE_HOME: folder } };
+  const options = { cwd: join(folder, "live"), env };
   const child = spawn(join(RELEASE, "tidewater"), line.split(" "), { ...options, stdio: ["ignore", "pipe", "ignore"] });
   const ended = once(child, "exit");
   cleanUps.unshift(() => (child.kill("SIGKILL"), ended));
