@@ -13,6 +13,7 @@ use crate::succession::{Moment, Step, Succession};
 use crate::{MS, SECOND, pick};
 
 /// From this seed on, any validator may tell any lie, proposals have rivals, and the healing may come before the changes.
+/// Half of these seeds send as a large committee does.
 const FIRST_WIDER_SEED: u64 = 3_001_000;
 
 pub(super) fn draw(seed: u64, rng: &mut impl Rng) -> Plan {
@@ -68,6 +69,9 @@ pub(super) fn draw(seed: u64, rng: &mut impl Rng) -> Plan {
         succession.has_rivals = rng.random_ratio(1, 3);
         if rng.random_ratio(1, 3) {
             plan.heal_at = rng.random_range(2 * SECOND..plan.heal_at);
+        }
+        if rng.random() {
+            plan.draw_large_committee(rng);
         }
     }
 

@@ -84,6 +84,11 @@ impl Plan {
             plan.protocol = 2;
             plan.wall_clocks.late_launch_ms = pick(rng, &[late_ms, late_ms, LAUNCH_MS as i64, -DAY_MS]);
         }
+        // With the quarter that has been drawn already, that makes half.
+        let rng = &mut seed::rng(seed, "large committee", 1);
+        if rng.random_ratio(1, 3) && !AIMED_SEEDS.contains(&seed) {
+            plan.draw_large_committee(rng);
+        }
         plan
     }
 
@@ -115,8 +120,7 @@ impl Plan {
         }
         let rng = &mut seed::rng(seed, "large committee", 0);
         if rng.random_ratio(1, 4) {
-            plan.tuning.longest_short_fan_out = 0;
-            plan.draw_collectors(rng);
+            plan.draw_large_committee(rng);
         } else if rng.random_ratio(1, 8)
             || ((plan.is_siege || plan.is_schism || plan.has_backup()) && seed >= FIRST_SEED_WITH_COLLECTORS)
         {
@@ -221,6 +225,12 @@ impl Plan {
 
     fn draw_collectors(&mut self, rng: &mut impl Rng) {
         self.tuning.vote_collectors = rng.random_range(1..=((self.stakes.len() as u16 - 1) / 2).max(1));
+    }
+
+    /// Has these few validators send as 1,200 do.
+    fn draw_large_committee(&mut self, rng: &mut impl Rng) {
+        self.tuning.longest_short_fan_out = 0;
+        self.draw_collectors(rng);
     }
 
     fn cast_roles(&mut self, rng: &mut impl Rng) {
