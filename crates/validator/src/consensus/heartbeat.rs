@@ -100,6 +100,8 @@ fn is_watched(cx: &Context, outlook: Outlook) -> bool {
     cx.has_collectors(outlook.votor.committee()) && leads_soon(cx, outlook.votor.ready_window().first())
 }
 
+/// The first windows of an announced epoch count too, for they come into view all at once when it begins.
 fn leads_soon(cx: &Context, from: Slot) -> bool {
-    cx.coming_leaders(from, ANNOUNCED_WINDOWS).any(|leader| leader == cx.me)
+    let leads_after = |slot| cx.coming_leaders(slot, ANNOUNCED_WINDOWS).any(|leader| leader == cx.me);
+    leads_after(from) || cx.chain.epoch_after(from).is_some_and(|next| leads_after(next.first_slot()))
 }
