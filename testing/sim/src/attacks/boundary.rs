@@ -2,11 +2,15 @@
 
 use std::collections::BTreeMap;
 
-use tidewater_chain::{BlockKind, Payment, Reference, SLOTS_PER_EPOCH, SLOTS_PER_WINDOW, epoch_of};
+use tidewater_chain::{
+    BlockKind, Claim, Payment, Reference, SLOTS_PER_EPOCH, SLOTS_PER_WINDOW, SignedVote, Signer, Vote,
+    epoch_of,
+};
 use tidewater_scenario::lie::Lie;
-use tidewater_validator::{Command, Event, Machine, Message, Time, Validator};
+use tidewater_validator::{Command, Event, Machine, Message, Phase, Time, Validator};
 
 use crate::cluster::Cluster;
+use crate::crypto::StandInSigner;
 use crate::disk::Mishap;
 use crate::faults::Fault;
 use crate::network::Weather;
@@ -15,6 +19,8 @@ use crate::succession::Step::{Admit, ReplaceKeys, SetStake};
 use crate::succession::{Moment, Succession};
 use crate::world::World;
 use crate::{MS, Micros, SECOND, play};
+
+const MOMENTS: [Moment; 5] = [Moment::Announced, Moment::Known, Moment::Near, Moment::Ended, Moment::Begun];
 
 /// Five founders admit one, remove one and replace the keys of a third.
 fn usual() -> Succession {
@@ -122,9 +128,7 @@ fn an_activation_delay_with_no_final_block_gives_newcomers_no_warning_and_only_c
 
 #[test]
 fn a_power_cut_of_all_at_each_moment_loses_neither_the_change_nor_the_end() {
-    for (seed, moment) in
-        (0..).zip([Moment::Announced, Moment::Known, Moment::Near, Moment::Ended, Moment::Begun])
-    {
+    for (seed, moment) in (0..).zip(MOMENTS) {
         let succession = Succession { ambushes: outage(0..7, moment, 3 * seed as u32, None), ..usual() };
         passes(&Plan::changing(seed, succession, 4), "epoch: ended");
     }
@@ -288,6 +292,128 @@ fn lies_about_epochs_neither_stop_a_change_nor_get_an_honest_validator_blamed() 
         };
         passes(&plan, "epoch: ended");
     }
+}
+
+/// With collectors, most validators are heard only through certificates, and those leave out the slowest fifth: here validator 0.
+#[test]
+fn an_epochs_first_leaders_are_not_taken_for_absent_when_votes_go_to_collectors() {
+    let censored = |_, message: &Message| {
+        let is_late =
+            |it: &SignedVote| epoch_of(it.vote.slot()) == 0 && StandInSigner(0).sign_vote(it.vote) == *it;
+        matches!(message, Message::Votes(votes) if votes.iter().any(is_late))
+    };
+    let faults = vec![(0, Fault::Weather(Weather { censored: Some(censored), ..Weather::default() }))];
+    for seed in 0..6 {
+        let succession = Succession::calm(vec![1, 20, 20, 20, 20, 20], vec![vec![SetStake(0, 30)]]);
+        let mut plan = Plan { faults: faults.clone(), ..Plan::changing(seed, succession, 4) };
+        plan.tuning.vote_collectors = 1;
+        let (verdict, summary) = play(&plan, false);
+        assert_eq!((verdict, summary.paths.has("certificate: skip")), (Ok(()), false), "seed {seed}");
+    }
+}
+
+/// A quarter is away, so blocks take two rounds, and only validator 4 gets the final votes for the boundary block.
+#[test]
+fn nobody_crosses_on_its_own_final_vote_and_the_only_holder_of_the_end_may_die() {
+    let succession = Succession::calm(vec![25, 20, 20, 20, 15], vec![Vec::new()]);
+    let mut plan = Plan { doomed: vec![4], heal_at: 30 * SECOND, ..Plan::changing(0, succession, 4) };
+    plan.faults = vec![(plan.heal_at, Fault::Restart(0, None))];
+    let cluster = Cluster::new(&plan);
+    let mut world = World::new(&plan, &cluster, false);
+    run_to(&mut world, Moment::Near);
+    world.crash(0).unwrap();
+    world.network.weather.censored = Some(|to, message| match message {
+        Message::Votes(votes) => to != 4 && votes.iter().any(|it| matches!(it.vote, Vote::Final(_))),
+        Message::Certificate(it) => matches!(it.claim, Claim::Final(_)),
+        other => matches!(other, Message::Finality(_) | Message::Epoch(_)),
+    });
+    run_to(&mut world, Moment::Ended);
+    assert_eq!(world.run_until(world.now + 2 * SECOND), Ok(()));
+    let epoch_at = |host: usize| epoch_of(world.hosts[host].validator().unwrap().first_slot());
+    assert_eq!([1, 2, 3, 4].map(epoch_at), [0, 0, 0, 1]);
+    world.crash(4).unwrap();
+    assert_eq!(world.run_until(Micros::MAX), Ok(()));
+}
+
+#[test]
+fn a_backup_or_an_empty_disk_at_each_moment_of_a_change_signs_no_conflict() {
+    for (seed, moment) in (0..).zip(MOMENTS) {
+        for mishap in [Mishap::Old, Mishap::Empty] {
+            let succession = Succession { ambushes: outage(2..3, moment, 9, Some(mishap)), ..usual() };
+            passes(&Plan { forgetful: vec![2], ..Plan::changing(seed, succession, 4) }, "fenced");
+        }
+    }
+}
+
+/// The others cross in time, while each job, read and sync of one takes up to three seconds.
+#[test]
+fn jobs_and_syncs_that_outlast_their_epoch_do_no_harm_in_the_next() {
+    for seed in 0..3 {
+        let slowness = [(0, 3 * SECOND), (5 * SECOND, 0)];
+        let ambushes = slowness.map(|(after, it)| (1, Moment::Near, after, Fault::Slow(2, it))).into();
+        let plan = Plan::changing(seed, Succession { ambushes, ..usual() }, 4);
+        passes(&Plan { heal_at: 24 * SECOND, ..plan }, "epoch: ended");
+    }
+}
+
+#[test]
+fn one_that_slept_through_the_announcement_leaps_into_the_activation_delay_and_crosses() {
+    let faults = vec![(200 * MS, Fault::Crash { host: 4, after_commands: 0 })];
+    let plan = Plan {
+        faults,
+        is_join: true,
+        most_spare_blocks: Some(0),
+        diameter: 20 * MS,
+        ..Plan::changing(0, usual(), 8)
+    };
+    let cluster = Cluster::new(&plan);
+    let mut world = World::new(&plan, &cluster, false);
+    run_to(&mut world, Moment::Near);
+    world.restart(4, None).unwrap();
+    while super::status(&world, 4).tip.height == 0 {
+        assert_eq!(world.run_until(world.now + 1), Ok(()));
+    }
+    let (height, next) = (super::status(&world, 4).tip.height, cluster.chain.latest_epoch().first_height);
+    assert!((next - cluster.chain.activation_delay()..next).contains(&height), "{height}, before {next}");
+    assert_eq!(world.run_until(Micros::MAX), Ok(()));
+}
+
+#[test]
+fn the_boundary_block_is_fetched_after_its_holders_have_moved_on() {
+    let plan = Plan::changing(0, usual(), 8);
+    let cluster = Cluster::new(&plan);
+    let mut world = World::new(&plan, &cluster, false);
+    run_to(&mut world, Moment::Near);
+    world.crash(4).unwrap();
+    run_to(&mut world, Moment::Begun);
+    let boundary = cluster.chain.latest_epoch().first_height - 1;
+    assert!(world.hosts[4].disk.height() < boundary);
+    world.restart(4, None).unwrap();
+    assert_eq!(world.run_until(world.now + 2 * SECOND), Ok(()));
+    assert!(world.hosts[4].disk.whole(boundary).is_some());
+    assert_eq!(world.run_until(Micros::MAX), Ok(()));
+}
+
+/// A node's `/health` goes by these, and a balancer that saw all fail at once would have nowhere to send its clients.
+#[test]
+fn members_who_stay_are_healthy_at_every_moment_of_a_calm_boundary() {
+    let plan = Plan::changing(0, usual(), 4);
+    let cluster = Cluster::new(&plan);
+    let mut world = World::new(&plan, &cluster, false);
+    run_to(&mut world, Moment::Near);
+    let end = world.now + 4 * SECOND;
+    while world.now < end {
+        assert_eq!(world.run_until(world.now + 1), Ok(()));
+        for it in (2..5).map(|host| super::status(&world, host)) {
+            let behind = cluster.chain.timeline().distance(it.tip.slot, it.finalized_slot);
+            assert!(it.serving && it.phase == Phase::Voting && it.stall.is_none() && !it.unheard, "{it:?}");
+            assert!(
+                behind <= 1 && it.since_final.as_secs() < 1 && it.committee.reaches(it.heard_stake, 60),
+                "{it:?}"
+            );
+        }
+    }
+    assert_eq!(epoch_of(super::status(&world, 2).tip.slot), 1);
 }
 
 #[test]

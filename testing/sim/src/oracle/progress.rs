@@ -84,7 +84,8 @@ pub(super) struct Progress<'a> {
     height_at_healing: Height,
     /// When a block last became final for the first time.
     news_at: Micros,
-    highest_certified: Slot,
+    /// By epoch.
+    highest_certified: BTreeMap<u64, Slot>,
     first_skip_at: BTreeMap<Window, Micros>,
 }
 
@@ -103,7 +104,7 @@ impl<'a> Progress<'a> {
             claimed,
             height_at_healing: 0,
             news_at: 0,
-            highest_certified: 0,
+            highest_certified: BTreeMap::new(),
             first_skip_at,
         }
     }
@@ -218,7 +219,8 @@ impl<'a> Progress<'a> {
 
     pub(super) fn on_certified(&mut self, now: Micros, id: ValidatorId, claim: Claim) -> Verdict {
         self.check_slot_time(now, id)?;
-        self.highest_certified = self.highest_certified.max(claim.slot());
+        let highest = self.highest_certified.entry(epoch_of(claim.slot())).or_default();
+        *highest = claim.slot().max(*highest);
         if let Some(runner) = self.runners.get_mut(&id) {
             let before = runner.frontier;
             runner.pass(self.chain.timeline(), claim);
@@ -312,8 +314,12 @@ impl<'a> Progress<'a> {
     }
 
     pub(super) fn check_bounded(&self, validator: &Validator) -> Verdict {
-        let unsettled =
-            self.chain.timeline().distance(validator.ledger().tip().slot, self.highest_certified) as usize;
+        let (timeline, epoch) = (self.chain.timeline(), epoch_of(validator.first_slot()));
+        let highest = self.highest_certified.values().max().copied().unwrap_or(0);
+        // The timeline leaves out the slots of suffix blocks, which are open for one who has not heard of the end.
+        let suffix = self.highest_certified.get(&epoch).zip(timeline.end_of(epoch));
+        let suffix = suffix.map_or(0, |(last, end)| last.saturating_sub(end));
+        let unsettled = (timeline.distance(validator.ledger().tip().slot, highest) + suffix) as usize;
         let (id, footprint) = (validator.id(), validator.footprint());
         let bounded = footprint <= BASE_FOOTPRINT + FOOTPRINT_PER_SLOT * unsettled;
         require!(bounded, "bounded state", "{id} keeps {footprint} entries for {unsettled} unsettled slots");
