@@ -374,3 +374,6 @@ A second model read that change, and accepted it.
 | The tests of a proven balance, in Rust and TypeScript, require a refusal for an unchanged balance too | Stricter. The old ones required an answer from below the barrier, which D55 forbids |
 | A payout keeps its first step in the user's state folder | Sound, and it mends the double payment above. No older test has changed |
 | Rounds of the read barrier overlap | Sound: an answer counts only for rounds that began before it was asked for. No older test has changed |
+| `nor_a_certificate_that_an_earlier_release_wrote_as_no_pledge` is removed with its code | Accepted. Release 0.1.0 wrote every certificate as a pledge, and rewrote older ones when it opened a folder |
+| The tests of the follower's index have moved, and some types have other names | As strict: their words are otherwise the same |
+| The expected failure `a_log_whose_end_could_not_be_read_…` passes | Stricter, with the same assertions and five new tests. Every signature still moves the anchor first |
