@@ -377,3 +377,5 @@ A second model read that change, and accepted it.
 | `nor_a_certificate_that_an_earlier_release_wrote_as_no_pledge` is removed with its code | Accepted. Release 0.1.0 wrote every certificate as a pledge, and rewrote older ones when it opened a folder |
 | The tests of the follower's index have moved, and some types have other names | As strict: their words are otherwise the same |
 | The expected failure `a_log_whose_end_could_not_be_read_…` passes | Stricter, with the same assertions and five new tests. Every signature still moves the anchor first |
+| The simulator's bound on state counts suffix slots as unsettled | **It allows more, rightly.** Those slots are open for a validator that has not heard of the epoch's end, and count only for it. The constants are the same |
+| Half of the seeds take the large committee's paths, and not a quarter | As strict. Most seeds keep their plans, and all that are aimed at a planted bug do |
