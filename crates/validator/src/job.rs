@@ -22,9 +22,9 @@ pub enum Lane {
     Intake,
     /// Snapshots, which take seconds and must give way to everything else.
     Snapshots,
-    /// What must be done before a block can be voted for, and the search for liars when many lie at once.
+    /// What must be done before a block can be voted for or fetched, and the search for liars when many lie at once.
     Workers,
-    /// What can wait for the processor: old certificates, and the signatures of blocks until they are [urged](crate::Command::Urge).
+    /// What can wait for the processor: the signatures of blocks until they are [urged](crate::Command::Urge).
     Background,
 }
 
@@ -144,8 +144,10 @@ impl Job {
             Self::Words(check) if !check.is_search() => Lane::Votes,
             Self::Encode { .. } => Lane::Slices,
             Self::Forwarded(_) => Lane::Intake,
-            Self::Votes(_) | Self::Words(_) | Self::Rebuild(_) | Self::Hash(..) => Lane::Workers,
-            Self::Signatures(_) | Self::Finality(..) => Lane::Background,
+            Self::Votes(_) | Self::Words(_) | Self::Rebuild(_) | Self::Hash(..) | Self::Finality(..) => {
+                Lane::Workers
+            }
+            Self::Signatures(_) => Lane::Background,
             Self::Snapshot(_) => Lane::Snapshots,
             Self::Epoch(_) => Lane::Workers,
         }
