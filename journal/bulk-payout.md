@@ -58,4 +58,4 @@ If the mark goes back too, every file and block is as for a second payout that i
 - Power cuts are reasoned about, and were not tested.
 - The search for a restored journal's transfers saves no progress, and without a follower it reads every block of the pause.
 - After a late restart, many expired lines wait for the window's blocks to be read, and each batch reads them for itself.
-- TypeScript pays about 200 a second in Chromium, for it checks each signature twice, in JavaScript.
+- TypeScript signs in JavaScript. To sign a transfer and check it for sending took 5.4 to 6.6 ms of processor, with two checks of the signature. One check made that 3.4 to 4.2, and none for its own `Account` 2.1 to 2.3 (three alternating runs of 500, in Node.js). Any other signer is still checked once.

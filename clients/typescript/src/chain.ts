@@ -5,7 +5,7 @@ import { bytesToHex, hexToBytes, isBytes, utf8ToBytes } from "@noble/hashes/util
 import { keyOf } from "./address.js";
 import { join, option, readObject, u16, u32, u64 } from "./codec.js";
 import { Committee, MAX_VALIDATORS } from "./committee.js";
-import { blsVerify, checkReceiver, edVerify, hash, POSSESSION_TAG } from "./crypto.js";
+import { blsVerify, checkReceiver, edVerify, hash, isAccountOf, POSSESSION_TAG } from "./crypto.js";
 import { ensure, type Check } from "./errors.js";
 import { Genesis, Hash, Header, Payment, Protocol, Transfer, UnprovenEntry } from "./formats.js";
 import type { BlockId, Currency, Entry, EpochChangeProof, Receipt } from "./formats.js";
@@ -240,13 +240,13 @@ export class Chain {
   /** Signs offline. `Client.sign` also chooses `expires`. */
   sign(signer: Signer<RawSignature>, fields: Unsigned): Transfer {
     const payment = this.#paymentBy(signer, fields);
-    return this.#signed(payment, signer.sign(this.#paymentMessage(payment)));
+    return this.#signed(signer, payment, signer.sign(this.#paymentMessage(payment)));
   }
 
   /** Likewise, with a signer that may answer later. */
   async signAsync(signer: Signer, fields: Unsigned): Promise<Transfer> {
     const payment = this.#paymentBy(signer, fields);
-    return this.#signed(payment, await signer.sign(this.#paymentMessage(payment)));
+    return this.#signed(signer, payment, await signer.sign(this.#paymentMessage(payment)));
   }
 
   #paymentBy(signer: Signer, fields: Unsigned): Payment {
@@ -257,8 +257,10 @@ export class Chain {
     return payment;
   }
 
-  #signed(payment: Payment, signature: RawSignature): Transfer {
+  #signed(signer: Signer, payment: Payment, signature: RawSignature): Transfer {
     const transfer = { payment, signature: readSignature(signature) };
+    if (isAccountOf(signer, payment.sender))
+      this.#wellSigned.set(transfer, this.transferId(payment) + transfer.signature);
     ensure(this.isSigned(transfer), "BadSignature", "the signer gave no Ed25519 signature by the key of its address");
     return transfer;
   }
@@ -266,7 +268,7 @@ export class Chain {
   isSigned(transfer: Transfer): boolean {
     const { payment, signature } = Transfer.read(transfer);
     const message = this.#paymentMessage(payment);
-    const contents = bytesToHex(message) + signature;
+    const contents = hash(message) + signature;
     if (this.#wellSigned.get(transfer) === contents) return true;
     const isValid = edVerify(signature, message, bytesToHex(keyOf(payment.sender)));
     if (isValid) this.#wellSigned.set(transfer, contents);

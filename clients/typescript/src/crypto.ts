@@ -48,6 +48,12 @@ export function checkReceiver(address: string): void {
   );
 }
 
+const trueAddresses = new WeakMap<object, string>();
+
+/** Whether `signer` is an unaltered `Account` with the key of `address`. Its signatures need no check. */
+export const isAccountOf = (signer: { sign: unknown }, address: string): boolean =>
+  trueAddresses.get(signer) === address && signer.sign === Account.prototype.sign;
+
 /** An account's secret. It never shows in a log or in JSON. */
 export class Account {
   readonly address: string;
@@ -59,6 +65,7 @@ export class Account {
     ensure(fits, "Malformed", "a key is a Uint8Array of 32 bytes, or a key file's text of 64 hex digits");
     this.#seed = typeof seed === "string" ? hexToBytes(seed.trim()) : Uint8Array.from(seed);
     this.address = addressOf(ed25519.getPublicKey(this.#seed));
+    trueAddresses.set(this, this.address);
   }
 
   sign(message: Uint8Array): string {

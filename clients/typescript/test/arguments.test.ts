@@ -126,3 +126,10 @@ test("a transfer that is changed after its signature has passed is checked again
     assert.ok(!chain.isSigned(signed));
   }
 });
+
+test("the signature of an Account that has been altered is checked", () => {
+  for (const change of [{ address: transfer.payment.receiver }, { sign: () => "11".repeat(64) }]) {
+    const signer = Object.assign(new Account(vectors.keys.account_seed), change);
+    assert.throws(() => chain.sign(signer, { ...transfer.payment, sender: signer.address }), /no Ed25519 signature/);
+  }
+});
