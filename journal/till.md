@@ -52,7 +52,7 @@ The server now keeps the last 25 proofs, and gives one of those until the log ha
 |---|---|---|---|
 | before; one run | 150 | 10.3 | 13.6 |
 | with [overlapping barriers](read-barrier.md#rounds-that-overlap); two runs | 150 | 10.6, 9.7 | 10.9, 12.4 |
-| and proofs from memory | 90 | 7.4 | 8.7 |
+| and proofs from memory; two runs | 90, 140 | 7.4, 7.7 | 8.7, 9.1 |
 
 The blocks come no sooner, so `slow_syncs_leave_a_till_half_of_its_ten_seconds` stays an expected failure.
 

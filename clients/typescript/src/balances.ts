@@ -7,6 +7,9 @@ import type { Api } from "./http.js";
 import { ensureReached, type Tip } from "./tip.js";
 import { verifyBalance, type ProvenBalance } from "./verify.js";
 
+/** A validator that has just started has no snapshot, but will have the next. */
+const NO_SNAPSHOT_YET = ["not_found"];
+
 const Balance = struct({ balance: money, height: u64 });
 
 /** What an account held after the block at `height`. */
@@ -53,7 +56,7 @@ export class Balances {
     };
     await validators.survey(question, signal);
     if (!answers.size) {
-      await validators.ask(question, signal);
+      await validators.ask(question, signal, since === undefined ? NO_SNAPSHOT_YET : []);
       await validators.survey(question, signal);
     }
     // A slow node may have shown a rival, or that a quick one's signers had retired.
@@ -70,8 +73,7 @@ export class Balances {
         ensureReached(answer.height, next);
         return answer;
       };
-      // A validator that has just started has no snapshot, but will have the next.
-      latest = await validators.fork().ask(later, signal, ["not_found"]);
+      latest = await validators.fork().ask(later, signal, NO_SNAPSHOT_YET);
     }
     this.#snapshotHeight = Math.max(this.#snapshotHeight, latest.height);
     this.tip.note(latest.proof.snapshot.manifest.header);

@@ -221,3 +221,14 @@ test("a node of another chain cannot say that a paid transfer has no receipt", a
   const client = new Client(chain, [await balancer(context, [foreign])], { onFailure: (_, why) => failed.abort(why) });
   await assert.rejects(client.receipt(id, failed.signal), /another chain/);
 });
+
+test("a proven balance waits for a node's first snapshot", async (context) => {
+  const { input, result } = (await readVectors()).balances.find((it: any) => it.valid);
+  let asked = 0;
+  const node: Node = (url, request) => {
+    if (!url.pathname.endsWith("/proof")) return nodeAt(input.proof.snapshot.manifest.header.height)(url, request);
+    return ++asked < 3 ? [404, { code: "not_found" }] : [200, input.proof];
+  };
+  const client = new Client(chain, [await balancer(context, [node])]);
+  assert.equal((await client.provenBalance(input.address)).balance, BigInt(result));
+});

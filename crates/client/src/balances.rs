@@ -62,24 +62,27 @@ impl Client {
         let question = |validator| async move {
             self.serving(validator).await?;
             // A liar could otherwise name a height that no snapshot will reach.
-            self.reach(validator, self.barrier(validator).await?).await?;
-            self.balance_proof_from(validator, address).await
+            self.reach(validator, self.barrier(validator).await?).await
         };
-        let (began, mut answer) = (Instant::now(), self.latest_proof(question, 0, None).await?);
+        let (began, wait) =
+            (Instant::now(), |passed: &[&_]| self.wait_for_more(passed.len(), passed.len(), None));
+        self.roster.survey(&self.timing, question, wait).await.map_err(Error::Unanswered)?;
         let current = self.floor.get();
+        // The floor falls if retired keys turn out to have raised it.
+        let wanted = || current.min(self.floor.get()).max(self.epochs.least_height());
         loop {
-            // The floor falls if retired keys turn out to have raised it.
-            let wanted = current.min(self.floor.get()).max(self.epochs.least_height());
-            let height = answer.1.snapshot.height();
-            if height >= wanted {
-                return Ok(answer);
-            }
+            let error = match self.proven_balance_since(address, wanted(), Some(Duration::ZERO)).await {
+                Ok(answer) if answer.1.snapshot.height() >= wanted() => return Ok(answer),
+                Ok((_, old)) => {
+                    self.fail_all(&Fault::Behind { height: old.snapshot.height(), wanted: wanted() })
+                }
+                // A validator that has just started has no snapshot, but will have the next.
+                Err(error) => self.check_no_rival().map(|()| error)?,
+            };
             if began.elapsed() >= self.timing.submit {
-                return Err(self.fail_all(&Fault::Behind { height, wanted }));
+                return Err(error);
             }
             sleep(self.timing.patience).await;
-            let later = self.proven_balance_since(address, height + 1, Some(Duration::ZERO)).await;
-            answer = later.ok().filter(|it| it.1.snapshot.height() > height).unwrap_or(answer);
         }
     }
 
@@ -92,25 +95,10 @@ impl Client {
         since: Height,
         grace: Option<Duration>,
     ) -> Result<(u64, BalanceProof), Error> {
-        self.latest_proof(|validator| self.balance_proof_from(validator, address), since, grace).await
-    }
-
-    async fn latest_proof<'a, F: Future<Output = Result<(u64, BalanceProof), Fault>>>(
-        &'a self,
-        question: impl Fn(&'a Endpoint) -> F,
-        since: Height,
-        grace: Option<Duration>,
-    ) -> Result<(u64, BalanceProof), Error> {
+        let question = |validator| self.balance_proof_from(validator, address);
         let wait = |answers: &[&(u64, BalanceProof)]| {
-            match answers.iter().filter(|it| it.1.snapshot.height() >= since).count() {
-                0 => None,
-                recent if self.roster.is_majority(recent) => Some(Duration::ZERO),
-                // One validator of two may be paused.
-                _ if 2 * answers.len() >= self.roster.len() => {
-                    grace.into_iter().chain([self.timing.patience]).min()
-                }
-                _ => grace,
-            }
+            let recent = answers.iter().filter(|it| it.1.snapshot.height() >= since).count();
+            self.wait_for_more(answers.len(), recent, grace)
         };
         let answers = self.roster.survey(&self.timing, question, wait).await.map_err(Error::Unanswered)?;
         self.check_no_rival()?;
@@ -119,6 +107,17 @@ impl Client {
             |it: &(u64, BalanceProof)| self.chain().check_place(&it.1.snapshot.manifest.header).is_ok();
         let latest = answers.into_iter().filter(is_inside).max_by_key(|it| it.1.snapshot.height());
         latest.ok_or_else(|| self.fail_all(&ProofError::WrongEpoch.into()))
+    }
+
+    /// How much longer a survey lasts, once so many have `answered`, and so many of their answers are `recent`.
+    fn wait_for_more(&self, answered: usize, recent: usize, grace: Option<Duration>) -> Option<Duration> {
+        match recent {
+            0 => None,
+            _ if self.roster.is_majority(recent) => Some(Duration::ZERO),
+            // One validator of two may be paused.
+            _ if 2 * answered >= self.roster.len() => grace.into_iter().chain([self.timing.patience]).min(),
+            _ => grace,
+        }
     }
 
     async fn balance_proof_from(

@@ -87,7 +87,7 @@ pub(crate) struct Conduct {
     pub(crate) healthy: bool,
     /// Its last block, for its status, its barrier, a balance, a single block and `min_height`.
     pub(crate) tip: Height,
-    /// The height of its latest snapshot.
+    /// The height of its latest snapshot, or 0 for none.
     pub(crate) snapshot: fn() -> Height,
     /// Refuses a read barrier so.
     pub(crate) no_barrier: Option<Code>,
@@ -245,8 +245,9 @@ fn balance(address: Address, height: Height) -> u64 {
 }
 
 /// The snapshot has one page, with only this account.
-async fn balance_proof(State(conduct): State<Conduct>, Path(address): Path<Address>) -> Json<BalanceProof> {
-    let header = BLOCKS[(conduct.snapshot)() as usize - 1].1.header;
+async fn balance_proof(State(conduct): State<Conduct>, Path(address): Path<Address>) -> Response {
+    let Some(place) = (conduct.snapshot)().checked_sub(1) else { return refuse(Code::NotFound) };
+    let header = BLOCKS[place as usize].1.header;
     let accounts = vec![Listing { address, number: 0, balance: balance(address, header.height) }];
     let page = AccountPage { accounts, next: None };
     let manifest = Manifest { header, pages: 1, root: merkle::leaf(&Page::Accounts(page.clone()).encode()) };
@@ -262,6 +263,7 @@ async fn balance_proof(State(conduct): State<Conduct>, Path(address): Path<Addre
         path: Vec::new(),
         snapshot: SnapshotCertificate { manifest, attested },
     })
+    .into_response()
 }
 
 async fn look_up(State(conduct): State<Conduct>, Path(id): Path<TransferId>) -> Json<TransferStatus> {

@@ -167,6 +167,14 @@ async fn a_proven_balance_waits_for_a_snapshot_at_the_barrier_whether_or_not_it_
     }
 }
 
+#[tokio::test]
+async fn a_proven_balance_waits_for_a_nodes_first_snapshot() {
+    static ASKED: AtomicUsize = AtomicUsize::new(0);
+    let snapshot = || if ASKED.fetch_add(1, Relaxed) < 2 { 0 } else { HEIGHT };
+    let answer = client(&[Conduct { snapshot, ..Conduct::default() }]).await.proven_balance(&shop()).await;
+    assert_eq!(answer.unwrap().1.snapshot.height(), HEIGHT);
+}
+
 /// Every block is dated 1970. Had the till waited for the silent to time out, it would add the blocks of all that time.
 #[tokio::test]
 async fn a_till_with_a_wrong_clock_does_not_wait_out_silent_nodes() {
