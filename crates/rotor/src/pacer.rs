@@ -4,6 +4,9 @@
 //! come within a target of the fastest that their source has given, and shrinks when they come later, or not at all.
 //! A queue on our own line delays every answer, so the shared window follows the *least* of the latest delays. A slow or
 //! Byzantine source therefore shrinks only its own.
+//!
+//! A busy machine delays and drops datagrams however few it asks for, and its validator cannot vote until it has caught up.
+//! So the shared window gives way to loss only if most is lost, and starts afresh once it has given way entirely.
 
 use std::collections::{BTreeMap, VecDeque};
 use std::ops::RangeInclusive;
@@ -29,7 +32,7 @@ struct Window {
     size: f32,
     bounds: RangeInclusive<f32>,
     under_way: usize,
-    /// Until it first shrinks, it doubles in each round trip. After that it grows by at most a quarter.
+    /// It has met no queue yet.
     is_starting: bool,
 }
 
@@ -43,6 +46,11 @@ impl Window {
         (self.size as usize).saturating_sub(self.under_way)
     }
 
+    /// The most that it grows in a round trip, as a share of itself.
+    fn growth(&self) -> f32 {
+        if self.is_starting { 1.0 } else { 0.25 }
+    }
+
     /// `datagrams` have come after a `round_trip`, with this `delay` in it. In a round trip the window sheds what it has queued
     /// beyond the target. It grows only while it is used.
     fn on_delivered(&mut self, datagrams: usize, round_trip: Duration, delay: Duration) {
@@ -51,8 +59,7 @@ impl Window {
         let gain = match delay.checked_sub(TARGET_DELAY) {
             Some(excess) => -excess.div_duration_f32(round_trip),
             None if 2 * self.under_way < self.size as usize => 0.0,
-            None if self.is_starting => slack,
-            None => slack / 4.0,
+            None => slack * self.growth(),
         };
         self.resize(gain * datagrams as f32);
     }
@@ -62,8 +69,8 @@ impl Window {
     }
 
     /// It halves if a whole window is lost.
-    fn on_lost(&mut self, datagrams: usize) {
-        self.resize(datagrams as f32 / -2.0);
+    fn on_lost(&mut self, datagrams: f32) {
+        self.resize(datagrams / -2.0);
     }
 
     fn resize(&mut self, by: f32) {
@@ -151,19 +158,19 @@ impl Pacer {
         window.on_delivered(datagrams, round_trip, delay);
         self.delays.truncate(DELAY_SAMPLES - 1);
         self.delays.push_front(delay);
-        self.all.on_delivered(datagrams, round_trip, self.queue());
         // A delay that stays though we ask for next to nothing is not of our making, and yielding to it would never end.
-        if self.all.is_least() && self.queue() > TARGET_DELAY {
+        if self.all.is_least() {
             self.standing_delay += self.queue();
             self.delays.clear();
             self.all.is_starting = true;
         }
+        self.all.on_delivered(datagrams, round_trip, self.queue());
     }
 
     /// `source` has refused a request for so many `datagrams`. That says nothing of our own line.
     pub fn on_refused(&mut self, source: ValidatorId, datagrams: usize) {
         let window = &mut self.sources.entry(source).or_default().window;
-        window.on_lost(datagrams);
+        window.on_lost(datagrams as f32);
         window.is_starting = false;
     }
 
@@ -173,8 +180,8 @@ impl Pacer {
         let is_congested = 4 * missing > asked;
         if is_congested {
             self.on_refused(source, asked);
-            // This does not end the start, or one silent source in five always would.
-            self.all.on_lost(asked);
+            // Two losses undo one prompt answer. They do not end the start, or one silent source in five always would.
+            self.all.on_lost(asked as f32 * self.all.growth());
         }
         is_congested
     }

@@ -4,6 +4,7 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
 
+use rand::Rng;
 use tidewater_chain::{Block, Header, ValidatorId};
 use tidewater_rotor::{BlockReply, Fetched, Fetcher, Want};
 
@@ -23,6 +24,17 @@ struct Lines {
     detour_ms: f64,
 }
 
+/// What our machine does to datagrams, however few they are.
+#[derive(Debug, Default, Clone, Copy)]
+struct Machine {
+    /// The share of our requests that it drops.
+    unsent: f64,
+    /// In every 410 ms it drops all that arrives for so long.
+    deaf_ms: u64,
+    /// In every 500 ms it stands still for so long.
+    paused_ms: u64,
+}
+
 #[derive(Debug, Default)]
 struct Report {
     took_ms: u64,
@@ -33,6 +45,11 @@ struct Report {
 }
 
 fn fetch(lines: Lines, count: u64) -> Report {
+    fetch_on(Machine::default(), lines, count)
+}
+
+fn fetch_on(machine: Machine, lines: Lines, count: u64) -> Report {
+    let mut luck = rng(2);
     let (chain_id, first) = (TEST.chain.id(), block(6_400));
     let in_slot = |slot| Block::seal(&chain_id, slot, &Header::GENESIS, 1, first.body().clone());
     let blocks = BTreeMap::from_iter((1..=count).map(in_slot).map(|block| (block.id(), block)));
@@ -43,12 +60,16 @@ fn fetch(lines: Lines, count: u64) -> Report {
     let [mut on_wire, mut queued]: [BTreeMap<u64, Vec<(ValidatorId, BlockReply)>>; 2] = Default::default();
     for now in 0..60_000 {
         our_free_at = our_free_at.max(now as f64) + if now == 150 { lines.hiccup_ms } else { 0.0 };
-        for reply in on_wire.remove(&now).unwrap_or_default() {
+        for reply in on_wire.remove(&now).filter(|_| now % 410 >= machine.deaf_ms).unwrap_or_default() {
             our_free_at += lines.ours;
             report.queue_ms = report.queue_ms.max(if now > 3_500 { our_free_at - now as f64 } else { 0.0 });
             queued.entry(our_free_at as u64).or_default().push(reply);
         }
-        for (from, reply) in queued.remove(&now).unwrap_or_default() {
+        if now % 500 < machine.paused_ms {
+            continue;
+        }
+        let later = queued.split_off(&(now + 1));
+        for (from, reply) in std::mem::replace(&mut queued, later).into_values().flatten() {
             if let Some(Fetched::Block(block, _)) = fetcher.on_reply(ms(now), from, reply) {
                 wants.retain(|want| want.block != block.id());
             }
@@ -58,7 +79,7 @@ fn fetch(lines: Lines, count: u64) -> Report {
         }
         let requests =
             if now % 20 == 0 { fetcher.poll(ms(now), &wants, &peers, &mut rng) } else { Vec::new() };
-        for (to, request) in requests {
+        for (to, request) in requests.into_iter().filter(|_| !luck.random_bool(machine.unsent)) {
             fetcher.on_round_trip(to, Duration::from_millis(ROUND_TRIP_MS as u64));
             for reply in request.answer(&blocks[&request.block()]) {
                 let free_at = &mut free_at[usize::from(to)];
@@ -113,4 +134,14 @@ fn slow_sources_hold_up_neither_the_others_nor_their_own_blocks() {
 fn a_way_that_has_become_longer_is_not_taken_for_a_queue_for_ever() {
     let report = fetch(Lines { ours: 0.01, of: |_| 0.02, hiccup_ms: 0.0, detour_ms: 300.0 }, 20);
     assert!(report.took_ms < 10_000, "{report:?}");
+}
+
+/// The hiccup ends the start. If every loss then shrinks the window by half of itself, they take over a minute.
+#[test]
+fn a_machine_that_drops_datagrams_at_any_pace_does_not_stay_at_the_least_window() {
+    for (unsent, paused_ms, most_ms) in [(0.2, 0, 15_000), (0.3, 300, 25_000)] {
+        let lines = Lines { ours: 0.05, of: |_| 0.02, hiccup_ms: 400.0, detour_ms: 0.0 };
+        let report = fetch_on(Machine { unsent, deaf_ms: 80, paused_ms }, lines, 20);
+        assert!(report.took_ms < most_ms && report.waste < 1.5, "{report:?}");
+    }
 }
