@@ -132,6 +132,8 @@ pub(crate) struct Anchor {
     /// The log's last bytes as we wrote them, for its files may be swapped under us.
     tail: Vec<u8>,
     follows: bool,
+    /// The bytes that it marks could not be read, so the verdict is left to a later start.
+    is_undecided: bool,
     /// Whether it also says that the log which it follows is whole.
     vouches: bool,
     has_voted: bool,
@@ -164,6 +166,7 @@ impl Anchor {
             salt: folder.label.salt,
             tail: Vec::new(),
             follows: purpose == Purpose::Init,
+            is_undecided: false,
             vouches: true,
             has_voted,
         })
@@ -196,13 +199,18 @@ impl Anchor {
             is_same = found.filter(|it| it.heads != 0 && it.heads == mark.tail.heads).map(|_| true);
         }
         let is_of_folder = mark.folder == folder_id(self.salt);
+        let is_current = is_of_folder && watermark <= mark.end && !mark.is_left_behind;
         Ok(match is_same {
             _ if end < mark.end => Verdict::Old,
             Some(false) => Verdict::Old,
             None if !is_of_folder => Verdict::Old,
-            Some(true) if is_of_folder && watermark <= mark.end && !mark.is_left_behind => {
+            Some(true) if is_current => {
                 self.follows = true;
                 Verdict::Whole
+            }
+            None if is_current && found.is_none() && segments.reads.all_read().is_none() => {
+                self.is_undecided = true;
+                Verdict::Unknown
             }
             _ => self.lock.write(Mark { is_left_behind: true, ..mark }).map(|()| Verdict::Unknown)?,
         })
@@ -219,6 +227,16 @@ impl Anchor {
     pub(crate) fn cast(&mut self, vouches: bool) {
         self.vouches = vouches || (self.follows && self.vouches);
         (self.follows, self.has_voted) = (true, true);
+    }
+
+    /// Whether a later start may yet find the log whole, for nothing has been signed since its unreadable mark.
+    pub(crate) fn is_undecided(&self) -> bool {
+        self.is_undecided && !self.follows
+    }
+
+    /// Peers have shown that the log lacks a vote.
+    pub(crate) fn on_revoked(&mut self) {
+        self.is_undecided = false;
     }
 
     pub(crate) fn on_appended(&mut self, bytes: &[u8]) {
