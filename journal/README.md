@@ -284,7 +284,7 @@ The first 47 are numbered by their harm, worst first. Those that are still open 
 - [1. Restored disks forked the chain](bugs/bug-01-restored-disks.md): an anchor outside the data folder, and no trust on answers alone
 - [2. A validator on its own intact disk waited for an operator](bugs/bug-02-intact-disk.md): the anchor vouches for it, and what that costs a vote
 - [3. Disks that were replaced in turn destroyed old blocks](bugs/bug-03-disks-in-turn.md): a faster pace, an order of one's own, "not whole", and peers who share the remaking
-- [4. Reads that failed for a moment destroyed a sound log](bugs/bug-04-failed-reads.md): a failed read is not zeros, and destroys nothing; one at the log's end can still cost a `confirm`
+- [4. Reads that failed for a moment destroyed a sound log](bugs/bug-04-failed-reads.md): a failed read is not zeros, and destroys nothing
 - [5. Two runs under one `--receipt` paid twice](bugs/bug-05-paid-twice.md): a file removed by its name, and doubts that gave status 1
 - [6. `Expired` with no proof](bugs/bug-06-expired-without-proof.md): another realm's error passed for an answer
 - [7. `verify` gave 0 for a forgery](bugs/bug-07-verify-ignored-the-rest.md): it checked a part of the file

@@ -64,7 +64,10 @@ Now a head must begin in the file itself, or a sound frame reach into it. So the
 
 After a power cut `spare-synced` may be behind `synced`. Damage to the last vote then passes for a tear, as it does when `synced` is behind, and the anchor shows it (`a_spare_watermark_that_is_behind_hides_no_lost_vote_from_the_anchor`, which passed at once).
 
-## What stays open
+## An end that cannot be read
 
-A start that cannot read the log's end for over 10 s lets the log go on without its anchor. So in a stall it waits for `confirm`, even once the disk is well. No fix was tried.
-`a_log_whose_end_could_not_be_read_is_anchored_once_it_can` is expected to fail.
+A start that could not read the log's end for over 10 s let the log go on without its anchor. So in a stall it waited for `confirm`, even once the disk was well.
+Such a start now leaves the verdict open. The anchor and the watermark stay where they are until something is signed or revoked, and a later start judges the same bytes. The anchor has no room for a second mark.
+
+The cost is a watermark that lags in that life, as after a power cut. Damage to its last sync then passes for a tear, but that sync holds no vote.
+`a_log_whose_end_could_not_be_read_is_anchored_once_it_can` passes, beside five new tests of old copies, other machines and revocations.
