@@ -58,3 +58,23 @@ fn a_leader_whose_ledger_is_at_the_boundary_block_does_not_give_up_its_window_as
     let first = Window::of(FIRST);
     assert_eq!(bench.consensus.next_live_window(&bench.cx, &bench.peers, first), first.plus(1));
 }
+
+/// A boundary block that only a suffix block has made final is committed with the next epoch's first final block.
+#[test]
+fn a_leader_whose_ledger_lags_gives_up_its_window_only_once_the_epoch_has_a_final_block() {
+    let gives_up = [false, true].map(|has_final_block| {
+        let (mut bench, boundary) = second_epoch(&[1; 4]);
+        bench.consensus.vote_from(FIRST);
+        if has_final_block {
+            bench.certify(Claim::Notar(BlockId { slot: FIRST, ..boundary }));
+            bench.certify(Claim::Final(FIRST));
+        }
+        bench.consensus.note_lag(bench.cx.now, true);
+        bench.wait(bench.cx.timing.standstill);
+        (0..4).for_each(|id| bench.peers.hear(bench.cx.now, id));
+        bench.peers.survey(&mut bench.cx);
+        bench.consensus.watch_leaders(&mut bench.cx, &bench.peers, FIRST, |_, _| Default::default());
+        bench.consensus.votor().first_vote(Window::of(FIRST).plus(1).first()).is_some()
+    });
+    assert_eq!(gives_up, [false, true]);
+}
