@@ -52,6 +52,7 @@ fn each_line_is_paid_once_through_kills_damage_and_changed_inputs() {
     };
     loop {
         let (had, mut run) = (steps(), folder.spawn(&pay, "log"));
+        assert!(had < 100, "two batches take a few steps, so the runs keep signing the same lines");
         while steps() == had && run.0.try_wait().unwrap().is_none() {
             std::thread::sleep(std::time::Duration::from_millis(1));
         }
