@@ -22,10 +22,11 @@ impl Moderator {
         Self { pause: (PAUSE_PER_PEER * peers as u32).clamp(MIN_PAUSE, MAX_PAUSE), woken_at: None }
     }
 
-    /// How long to leave the socket alone, after reading `datagrams` at `now`. A lone datagram starts no pause, and
-    /// neither does a read that may have left some behind.
+    /// How long to leave the socket alone, after reading `datagrams` at `now`. A pause ends in a wake-up too, so it
+    /// begins only if datagrams come fast enough for it to gather two, and the read has left none behind.
     pub(crate) fn pause_after(&mut self, now: Duration, datagrams: usize) -> Option<Duration> {
-        let in_burst = self.woken_at.replace(now).is_some_and(|before| now < before + self.pause * 2);
+        let within = (self.pause * datagrams as u32 / 2).min(self.pause * 2);
+        let in_burst = self.woken_at.replace(now).is_some_and(|before| now < before + within);
         (in_burst && datagrams < GULP).then_some(self.pause)
     }
 }
@@ -38,8 +39,10 @@ mod tests {
     fn only_a_burst_that_has_been_drained_is_paused_for() {
         let (mut moderator, ms) = (Moderator::new(200), Duration::from_millis);
         assert_eq!(moderator.pause_after(ms(10), 1), None);
-        assert_eq!(moderator.pause_after(ms(11), 1), Some(ms(1)));
+        assert_eq!(moderator.pause_after(ms(10), 1), Some(ms(1)));
+        assert_eq!(moderator.pause_after(ms(11), 3), Some(ms(1)));
         assert_eq!(moderator.pause_after(ms(12), GULP), None);
-        assert_eq!(moderator.pause_after(ms(20), 1), None);
+        assert_eq!(moderator.pause_after(ms(13), 1), None);
+        assert_eq!(moderator.pause_after(ms(20), GULP - 1), None);
     }
 }
