@@ -353,6 +353,14 @@ A model that wrote none of the product read what had had no second reader, on `2
 | A rival change outlasts the process | Sound. On a full disk it is not kept, and nothing says so |
 | The search for what a restored journal has paid | Its range is right, also when a search is interrupted. **But `--restored yes` paid every line again, with status 0, if the backup was from before the payout began** (run on a devnet). Two more ways to pay twice are in the guide: a restore within a transfer's life without that option, and a follower that leaves a transfer out |
 
+### The large tests, and the fuzz targets
+
+On `2355d717`, all ten tests that are ignored for their size passed, in a release build: five of the model check, three of the archive and two of the simulator. The larger model of resuming took 25 minutes on a busy machine.
+Each of 17 fuzz targets ran for 45 s under libFuzzer, and none failed. That is little for `links`, `validator` and `signatures`, which got through 404, 465 and 1,152 inputs.
+
+`amount` was missing from `fuzz/run`. URLs, references, webhook secrets and key files had no target, and now have `text`.
+**These new decoders still have none:** the archive's labels and the parcels of its catalogues, the program's CSV tables, the operator's socket, and a payout's journal, of which a test flips each byte.
+
 ### Scenarios for D85 to D90, and for the limits of money
 
 There are six new scenarios, two new promises and ten doctored records. No older scenario has another fault or request, and no rule is eased. Two first trials showed faults of the scenarios themselves.
@@ -379,3 +387,4 @@ A second model read that change, and accepted it.
 | The expected failure `a_log_whose_end_could_not_be_read_…` passes | Stricter, with the same assertions and five new tests. Every signature still moves the anchor first |
 | The simulator's bound on state counts suffix slots as unsettled | **It allows more, rightly.** Those slots are open for a validator that has not heard of the epoch's end, and count only for it. The constants are the same |
 | Half of the seeds take the large committee's paths, and not a quarter | As strict. Most seeds keep their plans, and all that are aimed at a planted bug do |
+| `a_leader_whose_ledger_stays_far_behind_…` hears its peers, where it heard nobody | As strict for the case that it describes, with the same assertions. A leader that the chain needs now keeps its turn, and a new test has both sides of that |
