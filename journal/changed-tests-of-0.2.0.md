@@ -363,7 +363,7 @@ Each of 17 fuzz targets ran for 45 s under libFuzzer, and none failed. That is l
 
 ### Scenarios for D85 to D90, and for the limits of money
 
-There are six new scenarios, two new promises and ten doctored records. No older scenario has another fault or request, and no rule is eased. Two first trials showed faults of the scenarios themselves.
+There are six new scenarios, two new promises and ten doctored records. No older scenario has another fault or request, and no rule is eased. A second model read the changes to the replay, and accepted them. Two first trials showed faults of the scenarios themselves.
 
 - `money-limits` also lowered the least balance. The lab's probe of dust does not follow that, and called a lawful payment of 999,999,999 a violation. That step is gone. Both replays had agreed on it.
 - In `paths`, the only live address of the name was a proxy that refused transfers along with the follower's. Two tills then gave a true `expired`. That proxy no longer refuses.
@@ -388,3 +388,6 @@ A second model read that change, and accepted it.
 | The simulator's bound on state counts suffix slots as unsettled | **It allows more, rightly.** Those slots are open for a validator that has not heard of the epoch's end, and count only for it. The constants are the same |
 | Half of the seeds take the large committee's paths, and not a quarter | As strict. Most seeds keep their plans, and all that are aimed at a planted bug do |
 | `a_leader_whose_ledger_stays_far_behind_…` hears its peers, where it heard nobody | As strict for the case that it describes, with the same assertions. A leader that the chain needs now keeps its turn, and a new test has both sides of that |
+| `each_line_is_paid_once_…` fails at 100 steps; the pacer's tests gain a lossy machine | Stricter; as strict, for the older cases have a machine that loses nothing |
+| `only_a_burst_that_has_been_drained_…` expects no pause for datagrams that come a pause apart | The rule has changed, and the test has both sides of the new one |
+| A link's gauge and its answer may follow the twelve hops in which it must settle | **Two hops more, after a rare failure.** The old bound was written before there were gauges. It still holds for every other kind of datagram, and an endless exchange still fails |
