@@ -1,4 +1,4 @@
-//! What work costs on a 2.3 GHz Xeon with AVX-512. Each figure names the page of `journal/` that it comes from.
+//! What work costs on a busy virtual machine with AVX-512. Each figure names the page of `journal/` that it comes from.
 
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 
@@ -11,26 +11,35 @@ use tidewater_validator::{Answer, Event, Message, Outcome, Recipients};
 use super::{MS, Nanos};
 use crate::crypto::StandInVerifier;
 
-/// `transport`: these two fit its processor time, and its times to send a vote and a run of four to all.
-const RUN: Nanos = 2_900;
+/// `one-among-1200`: these fit the threads of a running validator, whose caches are cold.
+const SEND_RUN: Nanos = 6_000;
+const RECEIVE_RUN: Nanos = 2_200;
+const PARSE_PIECE: Nanos = 3_300;
+const EVENT: Nanos = 3_600;
+const FILE_PIECE: Nanos = 2_400;
+const PAIRING: Nanos = 1_600_000;
+const SIGN_VOTE: Nanos = 400_000;
+/// The timeouts and retries between two looks at the links.
+const CHORES: Nanos = 400_000;
+
+/// `transport`: what each datagram adds to a run.
 const DATAGRAM: Nanos = 1_500;
 
-/// `vote-checking`: counting a vote; and 4.5 ms for three checks, which add up 1,680 signatures and as many keys.
+/// `vote-checking`: counting a vote, adding a signature or a key, and finding one who signed badly.
 const VOTE: Nanos = 600;
-const PAIRING: Nanos = MS;
 const POINT: Nanos = 450;
-const PAIRINGS_PER_CULPRIT: Nanos = 4;
+const CULPRIT: Nanos = 4 * MS;
 
 /// `signature-sum`: one alone, which is also what the library takes to judge a forgery.
 const SIGNATURE: Nanos = 47_000;
 
-/// `signature-sum`: the ways to check a batch, each as a fixed cost and a cost for each signature. No sender's key is known.
+/// `signature-sum` and `one-among-1200`: the ways to check a batch, each as a fixed cost and a cost for each signature. No sender's key is known.
 #[derive(Clone, Copy)]
 struct Batches([(Nanos, Nanos); 2]);
 
 impl Batches {
-    const AVX512: Self = Self([(45_000, 4_000), (200_000, 2_500)]);
-    /// Half as much again as it now takes (`signed-floats`), for the tests of slow machines are sized by it.
+    const AVX512: Self = Self([(45_000, 5_400), (200_000, 3_200)]);
+    /// As on a busy Zen 3. A quiet machine takes two thirds of it (`signed-floats`).
     const AVX2: Self = Self([(45_000, 17_000), (500_000, 9_750)]);
 
     /// A machine that is slowed has no AVX-512 either.
@@ -48,42 +57,40 @@ impl Batches {
     }
 }
 
-/// `lean-pieces`; encoding is scaled from `slices`. Every piece is charged its hash, though the node spares those that come late. Coding is for
-/// each needed piece, and is charged as at twice the pieces.
-const HASH_PIECE: Nanos = 1_900;
+/// `lean-pieces`; encoding is scaled from `slices`. Coding is for each needed piece, and is charged as at twice the pieces.
 const ENCODE_PIECE: Nanos = 3_200;
 /// `cost-of-a-transfer`: with AVX-512, and at most without.
 const REBUILD_PIECE: [Nanos; 2] = [2_600, 4_600];
 const HASH_TRANSFER: [Nanos; 2] = [230, 500];
 
-/// `cost-of-a-transfer`: with ten million accounts. A leader first queues and tries transfers. The block's tree is included.
-const APPLY: Nanos = 550;
+/// `cost-of-a-transfer` and `one-among-1200`: with ten million accounts. A leader first queues and tries transfers. The block's tree is included.
+const APPLY: Nanos = 660;
 const ADMIT: Nanos = 800;
 /// `account-numbers`: looking up both of a transfer's accounts.
 const NUMBERS: Nanos = 350;
 const TRY: Nanos = 1_200;
-const FINALIZE: Nanos = 150;
+const FINALIZE: Nanos = 180;
 
 /// `log`: the median after a full block.
 pub(super) const SYNC: Nanos = 3_200_000;
 
 /// Estimates, not measurements.
-const EVENT: Nanos = 500;
-const FILE_PIECE: Nanos = 200;
 const TICK: Nanos = 5_000;
 const JOB: Nanos = 30_000;
-const SIGN_VOTE: Nanos = 200_000;
 const READ: Nanos = MS;
 
-/// Sending or receiving a run.
-pub(super) fn of_run(datagrams: usize) -> Nanos {
-    RUN + DATAGRAM * datagrams as Nanos
+pub(super) fn of_sent_run(datagrams: usize) -> Nanos {
+    SEND_RUN + DATAGRAM * datagrams as Nanos
 }
 
-/// On the receiving thread, apart from [`of_run`].
+pub(super) fn of_received_run(datagrams: usize) -> Nanos {
+    RECEIVE_RUN + DATAGRAM * datagrams as Nanos
+}
+
+/// On the receiving thread, apart from [`of_received_run`].
 pub(super) fn of_parsing(message: &Message) -> Nanos {
     match message {
-        Message::Relay { .. } | Message::Piece(_) | Message::RepairedPiece(_) => HASH_PIECE,
+        Message::Relay { .. } | Message::Piece(_) | Message::RepairedPiece(_) => PARSE_PIECE,
         _ => 0,
     }
 }
@@ -93,6 +100,7 @@ pub(super) fn of_event(event: &Event) -> Nanos {
     let message = match event {
         Event::Message { message, .. } => message,
         Event::Submit { batch, .. } => return TICK + ADMIT * batch.ids().len() as Nanos,
+        Event::Links { .. } => return CHORES,
         _ => return TICK,
     };
     EVENT
@@ -197,7 +205,7 @@ impl Verifier for Meter {
         limit: usize,
     ) -> Vec<ValidatorId> {
         let culprits = self.verifier.find_bad_votes(vote, signatures, limit);
-        self.charge(PAIRING * (1 + PAIRINGS_PER_CULPRIT * culprits.len() as Nanos));
+        self.charge(PAIRING + CULPRIT * culprits.len() as Nanos);
         culprits
     }
 
@@ -208,7 +216,7 @@ impl Verifier for Meter {
         signatures: &[(ValidatorId, VoteSignature)],
     ) -> Vec<ValidatorId> {
         let culprits = self.verifier.find_bad_attestations(slot, digest, signatures);
-        self.charge(PAIRING * (1 + PAIRINGS_PER_CULPRIT * culprits.len() as Nanos));
+        self.charge(PAIRING + CULPRIT * culprits.len() as Nanos);
         culprits
     }
 

@@ -129,7 +129,7 @@ impl Link {
                 self.sending_until = self.queue.due().map_or(end, |due| end.min(due.as_nanos() as Nanos));
                 continue;
             };
-            let (to, bytes, cost) = (run.to, wire_bytes(&run), costs::of_run(run.messages().len()));
+            let (to, bytes, cost) = (run.to, wire_bytes(&run), costs::of_sent_run(run.messages().len()));
             if to != self.me {
                 diary.on_sent(self.sending_until, &run.messages()[0].message, bytes);
                 diary.on_work(self.sending_until, Thread::Sender, cost);
@@ -157,7 +157,7 @@ impl Link {
     pub(super) fn receive(&mut self, diary: &mut Diary) -> Option<Arrival> {
         let (at, (_, arrival)) = (self.next_arrival_at(), self.arrivals.pop_by(Nanos::MAX)?);
         let parsing: Nanos = arrival.run.messages().iter().map(|it| costs::of_parsing(&it.message)).sum();
-        let cost = costs::of_run(arrival.run.messages().len()) + parsing;
+        let cost = costs::of_received_run(arrival.run.messages().len()) + parsing;
         diary.on_work(at, Thread::Receiver, cost);
         self.receiving_until = at + cost.max(wire_bytes(&arrival.run) * 8_000 / self.mbit);
         Some(arrival)
