@@ -19,6 +19,8 @@ const HELLO: u8 = 1;
 const WELCOME: u8 = 2;
 const REFUSAL: u8 = 7;
 const ERRAND: u8 = 8;
+const GAUGE: u8 = 11;
+const GAUGED: u8 = 12;
 /// Addresses play no part here: `roaming.rs` has those tests.
 const ADDRESS: SocketAddr = SocketAddr::new(IpAddr::V4(Ipv4Addr::LOCALHOST), 1);
 
@@ -94,6 +96,10 @@ impl World {
 
     fn settle(&mut self) {
         (0..12).for_each(|_| self.hop());
+        // A link that has just settled measures its path, which is one more round trip.
+        let is_gauge = |(_, datagram): &(u16, Vec<u8>)| matches!(datagram.first(), Some(&(GAUGE | GAUGED)));
+        assert!(self.in_flight.iter().all(is_gauge), "the link has not settled in twelve hops");
+        (0..2).for_each(|_| self.hop());
         assert!(self.in_flight.is_empty(), "the two answer each other without end");
     }
 
