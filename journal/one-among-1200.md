@@ -79,7 +79,7 @@ With larger batches a bad word is found later. With a fifth down and 19% signing
 
 | | gain | why not |
 |---|---|---|
-| [A small slice's signatures in one job, and no timers after a plain piece](patches/fewer-timers-and-jobs.patch), which applies to `859832aa` | 6 at 1,000/s; about 8 at 48,000/s | With it `a_sudden_overload_costs_no_two_leaders_in_a_row` failed, and on a later commit without it, passed. We did not find which half did that, or whether either did. |
+| [A small slice's signatures in one job, and no timers after a plain piece](patches/fewer-timers-and-jobs.patch), which applies to `859832aa` | 6 at 1,000/s; about 8 at 48,000/s | With it `a_sudden_overload_costs_no_two_leaders_in_a_row` failed, and on a later commit without it, passed. [The third pass](#a-third-pass) tried each half. |
 | Fat LTO with one codegen unit | 10 at 1,000/s, twice; 32 at 48,000/s, once | The program alone took 17 minutes of processor to build, about half of it on one thread. |
 | Huge pages for the whole heap | 2 at 1,000/s; 14 and 25 at 48,000/s | They [have stalled validators](full-blocks.md). |
 
@@ -87,3 +87,55 @@ With larger batches a bad word is found later. With a fifth down and 19% signing
 An interval that grows with the ledger would hold the cost under 0.06 cores at any size. But at 100 million accounts it is seven minutes, which is longer than the clients wait for a proven balance. Neither was built.
 
 **Nothing cheap reaches 0.11 datagrams a transfer.** Pieces alone are 0.116 at any load.
+
+## A third pass
+
+This machine was a Zen 4 with AVX-512, at a load average of 100 to 250. Variants ran side by side, three times for 8 s. Figures are ms of processor a second.
+
+| change | what it gains by itself |
+|---|---|
+| Thin LTO with one codegen unit | 7% at 1,000/s, and 4% at 48,000/s: see below |
+| The receiver pauses only if that will gather two datagrams. It wakes more often, but a timer costs more than a datagram's wake-up does | Its thread at 1,000/s: 24.3, 24.3 and 20.9 before; 22.5, 18.9 and 20.2 after. At 48,000/s, about 2 of 51. Both are near the noise |
+| A first snapshot sorts its addresses in eight ranges, one after another | With ten million accounts it peaks at 948 MB, where it did at 1,089, and takes 0.5 s more, once. One run each; a checkpoint of 80 MB probably fell into the first one's peak, so 60 MB are the change's |
+
+### The release profile
+
+Each was built from nothing on two threads of a Zen 3 without AVX-512, beside four other builds. Then the programs ran side by side there.
+
+| LTO, codegen units | build, s | at 1,000/s | at 48,000/s |
+|---|---:|---|---|
+| none, 16 | 679 | 159; 156; 162 | 1,070; 1,080; 1,033 |
+| thin, 16 | 737 | 153; 149; 156 | 975; 990; 1,050 |
+| **thin, 1** | 745 | 146; 148; 157 | 965; 1,028; 1,038 |
+| fat, 1 | 896 | 147; 143; 154 | 964; 1,002; 1,019 |
+
+Fat is perhaps 2% faster still, which is within the noise. But its last step uses one thread, so the whole workspace took ten minutes on sixteen, and every edit pays that step again. The tests use the dev profile, and take no longer.
+
+### Tried, and left out again
+
+| | gain | why not |
+|---|---|---|
+| [The patch's](patches/fewer-timers-and-jobs.patch) one job for a small slice | the checkers at 1,000/s: 10.0 to 6.2 | With it and the costs below, `thin-links` skipped two leaders in a row on one seed of six. Without it that happened on none of those six, and on none of 21 with the old costs. That is twice now, and we do not know why. |
+| Its other half: no timers after a plain piece | the core at 48,000/s: 86, 84 and 94 to 82, 83 and 84; nothing at 1,000/s | Too little for a new rule about when timers fire. |
+| A piece's path inline, which spares two allocations | none that showed | |
+| Columns' chunks a cache line short of a power of two | 3 MB, where we expected 20 | |
+
+**What is left when idle is cold caches.** The core wakes 320 times a second, at 90 µs each, and no function of ours takes over 3% of that. Pings and pongs are a third of the datagrams, so fewer of them is the largest step that needs no new format. They also tell who is down, so we left them.
+Half of a snapshot's 2.5 s is cache misses, in reading accounts by the order of their addresses.
+
+### The forecast's costs
+
+They had come from warm loops. We held them against `solo` with ten million accounts, and took a small message's cost from what a collector pays more.
+
+| thread, at 48,000/s | measured, twice | charged before | now |
+|---|---|---:|---:|
+| checkers | 189; 164 | 128 | 162 |
+| core | 123; 114 | 58 | 108 |
+| receiving | 70; 60 | 37 | 41 |
+| sending | 61; 58 | 33 | 55 |
+| workers | 31; 27 | 23 | 23 |
+| votes | 16; 15 | 10 | 15 |
+| archive, disk and snapshots | 91; 94 | nothing | nothing |
+
+The charges are arithmetic, from the counts of that run. Receiving leaves out the 20 that its wake-ups cost at any load. A leader's own work was not measured again.
+We first let the dearer pairing raise the cost of finding a bad signer too, which we had not measured. `badly_signed_words_cost_no_honest_leader_its_window_on_two_workers` then failed. It passes with the 4 ms of before, so that margin is under 60%.
