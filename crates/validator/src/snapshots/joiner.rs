@@ -3,7 +3,7 @@
 //! Whenever that does not go well, the blocks are fetched as if there were no snapshots.
 
 use rand::Rng;
-use tidewater_chain::{Height, Manifest, SnapshotCertificate, ValidatorId, ValidatorSet};
+use tidewater_chain::{Header, Height, Manifest, SnapshotCertificate, ValidatorId, ValidatorSet};
 use tidewater_ledger::Ledger;
 use tidewater_snapshot::{Download, Fragment, Request, Work};
 
@@ -18,7 +18,7 @@ enum Stage {
     /// Blocks give way to it until this time at most, for liars who alone had it could make it last. Turning to a
     /// newer one does not put that off, or one who can finish none would never fetch a block.
     Fetching(Box<Download>, Time),
-    Restoring,
+    Restoring(Box<Header>),
     Restored(Box<Ledger>),
 }
 
@@ -31,11 +31,14 @@ pub(super) struct Joiner {
 }
 
 impl Joiner {
-    pub(super) fn is_arriving(&self, cx: &Context) -> bool {
+    pub(super) fn arriving(&self, cx: &Context) -> Option<Header> {
         match &self.stage {
-            Stage::Idle => false,
-            Stage::Fetching(download, until) => cx.now < *until && is_moving(cx, download),
-            Stage::Restoring | Stage::Restored(_) => true,
+            Stage::Idle => None,
+            Stage::Fetching(download, until) => {
+                (cx.now < *until && is_moving(cx, download)).then_some(download.manifest().header)
+            }
+            Stage::Restoring(header) => Some(**header),
+            Stage::Restored(ledger) => Some(*ledger.tip()),
         }
     }
 
@@ -48,8 +51,9 @@ impl Joiner {
         let Stage::Fetching(download, _) = &mut self.stage else { return Ok(()) };
         download.on_fragment(cx.now, from, it).map_err(|_| Forged)?;
         if download.is_done()
-            && let Stage::Fetching(download, _) = std::mem::replace(&mut self.stage, Stage::Restoring)
+            && let Stage::Fetching(download, _) = std::mem::take(&mut self.stage)
         {
+            self.stage = Stage::Restoring(Box::new(download.manifest().header));
             let work = Work::Restore(Box::new(*download.manifest()), download.into_pages(), cx.rng.random());
             cx.effects.run(Job::Snapshot(work));
         }
@@ -121,7 +125,7 @@ impl Joiner {
                     cx.effects.send(peer, Message::Snapshot(tidewater_snapshot::Message::Want(request)));
                 }
             }
-            Stage::Idle | Stage::Restoring | Stage::Restored(_) => {}
+            Stage::Idle | Stage::Restoring(_) | Stage::Restored(_) => {}
         }
     }
 
@@ -135,7 +139,7 @@ impl Joiner {
                 let grace = if is_promising { cx.chain.snapshot_blocks() } else { 0 };
                 manifest.header.height > download.manifest().header.height + grace
             }
-            Stage::Restoring | Stage::Restored(_) => false,
+            Stage::Restoring(_) | Stage::Restored(_) => false,
         }
     }
 }

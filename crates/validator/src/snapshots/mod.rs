@@ -66,9 +66,9 @@ impl Snapshots {
         self.shelf.iter().map(|it| &*it.image).find(|image| image.height() == height)
     }
 
-    /// Whether a snapshot is on its way, so that fetching the blocks below it would be a waste.
-    pub(crate) fn is_arriving(&self, cx: &Context) -> bool {
-        self.joiner.is_arriving(cx)
+    /// The last block of a snapshot that is on its way. Fetching the blocks below it would be a waste.
+    pub(crate) fn arriving(&self, cx: &Context) -> Option<Header> {
+        self.joiner.arriving(cx)
     }
 
     fn best_height(&self) -> Height {
