@@ -60,18 +60,18 @@ The design listed eighteen traps, and its review eleven schedules. `boundary` is
 | R9, R10. A silent fifth blocks changes, or its stake stays vacant | `epochs`: `only_a_final_and_approved_…`; the program's `removing_a_silent_21_percent_…` |
 | R11. Leavers are never released, or their index is reused | `handover`: `nobody_is_released_until_…`, `forged_and_withheld_…`; `epochs`: `once_every_id_has_been_used_…` |
 | 1. A certified boundary block loses | `boundary`: `a_certified_boundary_block_that_loses_…` |
-| 2. Only suffix blocks end the epoch, or the proof's holders die | as R6; `boundary`: `a_power_cut_of_all_…`, `lies_about_epochs_…` |
+| 2. Only suffix blocks end the epoch, or the proof's holders die | as R6; `boundary`: `nobody_crosses_on_its_own_…`, `a_power_cut_of_all_…`, `lies_about_epochs_…` |
 | 3. A suffix block is offered as a block | `epochs`: `each_proof_is_judged_…` |
 | 4. Two announcements, or nothing final in the delay | `boundary`: `of_two_changes_…`, `an_activation_delay_…` |
-| 5. Walks and differences across the jump | `chain/tests/chain/timeline.rs`; `machine`: `a_later_epoch_builds_on_…` |
-| 6. Kills, power cuts and old disks at each write | `boundary`: `a_power_cut_of_all_…`; the store's `a_restart_after_any_record_…`; the program's `committee/faults.rs` |
+| 5. Walks and differences across the jump | `chain/tests/chain/timeline.rs`; `machine`: `a_later_epoch_builds_on_…`; `boundary`: `members_who_stay_are_healthy_…` |
+| 6. Kills, power cuts and old disks at each write | `boundary`: `a_power_cut_of_all_…`, `a_backup_or_an_empty_disk_…`; the store's `a_restart_after_any_record_…`; the program's `committee/faults.rs` |
 | 7. Dead first leaders, each slot of a window, nobody in common | `boundary`: `an_epoch_begins_though_…`, `a_boundary_is_quick_in_each_…`, `a_committee_that_shares_nobody_…` |
 | 8. A change is proven by its own committee, or by another block | `epochs`: `only_a_final_and_approved_…`; the validator's `halting.rs` |
 | 9, 13. A sleeper meets unknown epochs | `boundary`: `a_member_that_sleeps_…` |
 | 10. A bit for a free index | `epochs`: `each_proof_is_judged_…` |
-| 11. A snapshot within the delay, or at the boundary | `boundary`: `a_chain_that_waits_at_a_boundary_…` |
-| 12. The old epoch's votes and jobs come back late | `validator/src/epoch/tests.rs`. Late jobs have no test of their own: the seeds make hosts slow at each moment |
-| 14. The boundary block is wanted late | `boundary`: `pieces_of_the_boundary_block_…`, `newcomers_are_fed_by_…` |
+| 11. A snapshot within the delay, or at the boundary | `boundary`: `one_that_slept_through_the_announcement_…`, `a_chain_that_waits_at_a_boundary_…` |
+| 12. The old epoch's votes and jobs come back late | `validator/src/epoch/tests.rs`; `boundary`: `jobs_and_syncs_that_outlast_…` |
+| 14. The boundary block is wanted late | `boundary`: `the_boundary_block_is_fetched_…`, `pieces_of_the_boundary_block_…`, `newcomers_are_fed_by_…` |
 | 15. Two changes to one member, or a boundary one block off | `epochs`: `a_bad_proposal_…`, `only_a_final_and_approved_…` |
 | 16. A replayed proposal, a key that returns, evidence across a change | `epochs`: `a_bad_proposal_…`, `evidence_convicts_only_…` |
 | 17. A copied key, and a full table | `epochs`: `a_bad_proposal_…`, `once_every_id_has_been_used_…` |

@@ -167,20 +167,47 @@ fn leaders_do_not_give_up_their_windows_for_a_lag_that_only_their_blocks_can_end
     }
 }
 
-/// The members have leapt, so no peer has the first blocks.
-#[test]
-fn a_chain_that_waits_at_a_boundary_for_its_newcomers_certifies_that_snapshot_again_after_a_restart_of_all() {
+/// The second change needs late newcomers, and all members restart at its boundary. They have leapt, and the founders were switched
+/// off before their release, so no peer has the first blocks.
+fn restart_before_newcomers() -> Succession {
     let changes = [turnover().changes, vec![vec![Admit(2), Admit(2)]]].concat();
     let ambushes = outage(4..8, Moment::Ended, 0, None)
         .into_iter()
         .map(|(_, moment, after, it)| (2, moment, after + SECOND, it));
     let (ambushes, lateness) = (ambushes.collect(), 15 * SECOND);
-    let succession =
-        Succession { ambushes, lateness, leavers_stop: true, ..Succession::calm(vec![1; 4], changes) };
-    passes(
-        &Plan { heal_at: 60 * SECOND, ..Plan::changing(0, succession, 4) },
-        "snapshot: joined from nothing",
-    );
+    Succession { ambushes, lateness, leavers_stop: true, ..Succession::calm(vec![1; 4], changes) }
+}
+
+fn for_a_minute(succession: Succession) -> Plan {
+    Plan { heal_at: 60 * SECOND, ..Plan::changing(0, succession, 4) }
+}
+
+#[test]
+fn a_chain_that_waits_at_a_boundary_for_its_newcomers_certifies_that_snapshot_again_after_a_restart_of_all() {
+    passes(&for_a_minute(restart_before_newcomers()), "snapshot: joined from nothing");
+}
+
+/// After an end by a suffix block no ledger is at the boundary block, so no snapshot is taken again. No share is handed over
+/// before the healing.
+fn passes_without_a_snapshot(succession: Succession) {
+    let weather = Weather { censored: Some(|_, it| matches!(it, Message::Archive(_))), ..Weather::default() };
+    let plan = for_a_minute(Succession { stifled: 1, ..succession });
+    passes(&Plan { faults: vec![(0, Fault::Weather(weather))], ..plan }, "ended by a suffix block");
+}
+
+#[test]
+#[should_panic(expected = "live once healed")]
+fn needed_newcomers_join_though_snapshots_and_old_blocks_are_lost() {
+    passes_without_a_snapshot(restart_before_newcomers());
+}
+
+#[test]
+fn needed_newcomers_join_without_a_snapshot_if_leavers_stay_until_their_release() {
+    passes_without_a_snapshot(Succession {
+        leavers_stop: false,
+        released_stop: true,
+        ..restart_before_newcomers()
+    });
 }
 
 /// Runs until the way to epoch 1 has come to `moment`.
