@@ -279,6 +279,21 @@ A page called *attacked* tells of an attempt to break a design, and is listed af
 - [1,200 real validators, after the redesign](twelve-hundred.md): 41,000 a second of 48,000, and why
 - [1,200 real validators, on 0.2.0](twelve-hundred-on-0.2.0.md): without AVX-512, the leader's threads run out first, and then the processor
 
+## Patches that were set aside
+
+The page that links to each says what it gained, and why it was not taken.
+
+- [`begin-during-a-skip`](patches/begin-during-a-skip.patch): when a fifth dies, beginning a block during a skip
+- [`confirm-loss-in-large-committees`](patches/confirm-loss-in-large-committees.patch): confirming a loss before it counts, in large committees
+- [`confirm-loss-in-small-committees`](patches/confirm-loss-in-small-committees.patch): the same in small ones
+- [`trim-by-present-loss`](patches/trim-by-present-loss.patch): leaving out the links that lose most now
+- [`growing-window`](patches/growing-window.patch): a congestion window that grows from block to block
+- [`slow-cadence`](patches/slow-cadence.patch): a slower cadence on crowded machines
+- [`fewer-datagrams`](patches/fewer-datagrams.patch): variants that send fewer datagrams
+- [`fewer-timers-and-jobs`](patches/fewer-timers-and-jobs.patch): fewer timers and jobs for small slices
+- [`sorted-buckets`](patches/sorted-buckets.patch): sorting a signature sum's points by digit
+- [`refused-retries-take-turns`](patches/refused-retries-take-turns.patch): turns for the retries of refused transfers
+
 ## The bugs
 
 The first 47 are numbered by their harm, worst first. Those that are still open are among [the known issues](../docs/known-issues.md).

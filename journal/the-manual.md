@@ -17,3 +17,24 @@ The oracle's table of checks, the archive's budgets, the protocol's constants an
 - **The code's own words** (*liar*, *word*, *leap*, *till*) remain where users type or read them, and in some pages. The glossary gives the field's word for each.
 
 The guide's commands for paying, signing, launching, following, a lost disk and `confirm` were run on one machine. Those that need systemd, a device, a proxy or a webhook were not run again. No newcomer has yet tried the manual.
+
+## The second cut
+
+Epochs and fees brought `docs/` to 281 kB. It is now under 250, so we were wrong that the rest needed formats or steps to go. The guide gave 4 kB, and these the rest:
+
+| what went | kB, about |
+|---|---|
+| Tables that the code has too: the validator's components, the status's fields, the scenario's and the report's keys, the ranges of seeds, and the lanes | 10 |
+| Thresholds and corner cases of flow control, restarts, links and the standstill, which their modules state | 9 |
+| What two pages both said, the list of routes that have a section each, and two diagrams | 7 |
+| A heading and an example for each line of the record, where a row will do | 2 |
+
+The price is that a user of the lab or of `/v1/status` must now open a source file or `/openapi.json` for the rarer keys.
+
+## The code that went with it
+
+- **Repeats.** A search for runs of six like lines found 103 pairs in `crates/`. The product's largest were derives, signatures and calls of a shared helper, so nothing was merged.
+- **Older builds.** `Found::Unpledged` went. The follower's test of older index keys stays, because 0.1.0 left such keys in place.
+- **Hooks.** `Validator::share_key` and `held_block`, and `Piece::altered` and `sign_all`, serve only Byzantine validators in tests. They stay: the program never calls them, and without the first a liar stops voting when it sees its own lie. A feature would not help, because a build of the workspace turns it on for all.
+- **Files.** The store's `init`, the chain's `Chain` and the follower's keys each got their own.
+- **Not done.** The components still share one `Timing`, because one slot time scales every wait. *Word*, *turn*, *stretch* and *leap* still have several meanings, though no two types are now called `Standing` or `Turns`.

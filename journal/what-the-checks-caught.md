@@ -168,6 +168,16 @@ The journals of [the model](model-check.md), [the simulator](simulator.md) and
   brings a returning validator past the gap. They fail if that search is taken out too.
 - A real run has missed `skip-reported-final`, for its questions are random.
 
+### The bugs planted for 0.2.0
+
+All 95 that were added since 0.1.0 went through `tools/planted/run` on `2355d717`. To save time, a copy of the script built single packages, and each bug met only the cheapest layer that it names, and the simulator if that missed.
+The named tests caught 87, the simulator 5, and fuzzing 1. **Two got through:**
+
+- `boundary-lag-skips-windows` passed the unit tests, its 100 seeds and the aimed tests. The unit test that was meant for it never reported a lag, and only one seed in 400 had shown the real bug. A new unit test catches it.
+- With `payout-signs-again` its test never ended, for it kills each run at its first step, and each run signed anew. The test now bounds the steps, and fails.
+
+With nothing planted, the seeds that caught bugs passed, and so did a sample of the test programs. The 104 older bugs were only checked to apply.
+
 ## Real bugs that the checks found
 
 The commits and the journal say more.
