@@ -12,7 +12,7 @@ use tidewater_chain::{
 
 use crate::dates::Start;
 use crate::money::{DEFAULT_MAX_ACCOUNTS, FirstRules, shown};
-use crate::output::{Output, spinner};
+use crate::output::{Output, counted, spinner};
 use crate::{files, keys, table};
 
 pub(crate) const GENESIS_FILE: &str = "genesis.json";
@@ -118,10 +118,6 @@ fn choose_least_balance(given: Option<u64>, allocations: &[Allocation]) -> Resul
         );
     }
     Ok((least, supply / least.max(1)))
-}
-
-pub(crate) fn counted(count: u64, noun: &str) -> String {
-    format!("{count} {noun}{}", if count == 1 { "" } else { "s" })
 }
 
 /// A line about the largest validator, if the promises would not survive its lying.

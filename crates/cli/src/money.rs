@@ -117,7 +117,7 @@ pub(crate) fn describe_money(money: &MoneyStatus) -> Vec<String> {
     let show = |amount: Amount| shown(amount.0, money.currency);
     let accounts = match money.max_accounts {
         Some(most) => format!("{} of at most {most} accounts", money.accounts),
-        None => crate::genesis::counted(money.accounts, "account"),
+        None => crate::output::counted(money.accounts, "account"),
     };
     let mut lines = vec![format!("  supply     {}, in {accounts}", show(money.supply))];
     lines.extend(

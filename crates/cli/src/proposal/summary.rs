@@ -8,8 +8,9 @@ use tidewater_chain::{
     Preview, Proposal, Stake,
 };
 
-use crate::genesis::{counted, warn_of_large_stake};
+use crate::genesis::warn_of_large_stake;
 use crate::money::shown;
+use crate::output::counted;
 
 /// Under a fifth may lie. A smaller change of voting power than this is not worth a warning.
 const NOTABLE_CHANGE: f64 = 0.05;
