@@ -13,10 +13,10 @@ The suspicion now also ends when a later window has a notarized block. From then
 | | before | after |
 |---|---|---|
 | forecasts of the audit's scenario, seeds 1 to 24, that left transfers unanswered | 14, with 17,641 to 25,719 each | 0 |
-| expired in real runs, of 65,094 | 26,015 | 362 and 8 |
+| expired in real runs, of 65,094 | 26,015 | 362, 8 and 108 |
 
-**B8 still breaks there.** Of the 362, 100 had been told `busy`. The other 262 were the last of a backlog that got only six blocks, because the liar had settled only part of its stretch.
-Both later runs also broke B5, at 2.7 and 3.0 s, as in earlier audits. The returning 2% took 2.4 and 1.8 s to fetch 240 blocks, and in the second run a validator took another 1.1 s to announce the stretch.
+**B8 still breaks there.** All but 262 of those had been told `busy`, mostly by the liar, and [the lab sends such transfers again late](bugs/bug-94-slow-resending.md). The 262 were the last of a backlog that got only six blocks, because the liar had settled only part of its stretch.
+Two of the three later runs also broke B5, at 2.7 and 3.0 s. Earlier audits saw that too, but the run before the change did not. The returning 2% took 2.4 and 1.8 s to fetch 240 blocks, and in the second run a validator took another 1.1 s to announce the stretch.
 
 **This only restores what one liar does.** Another can keep its votes for as long as it likes. With 2% of the stake, this one seldom leads, and over 5,000 of 8,000 transfers went unanswered in each of three forecasts.
 
@@ -32,7 +32,7 @@ Both later runs also broke B5, at 2.7 and 3.0 s, as in earlier audits. The retur
 In `boundary-partitions` the check misdated the skips. All eight slots had skip certificates 0.3 s before the heal, while their leaders were still cut off.
 
 `backup-fork` was the product's fault. 40% of the stake lacked 24 blocks, and every running validator's vote was needed. After 1.1 s of lagging, each resigned its windows up to three ahead, and had caught up within 0.4 s of that.
-A lagging leader now resigns only a window that is ready or next, and only if it hears 60% beside itself. Otherwise no other leader's block could be notarized either. The scenario then broke nothing in two runs.
+A lagging leader now resigns only a window that is ready or next, and only if it hears 60% beside itself. Otherwise no other leader's block could be notarized either. The scenario then broke nothing in three runs.
 A leader that still lags at its turn loses it, as before.
 
 ## Coming back
