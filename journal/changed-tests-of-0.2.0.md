@@ -391,3 +391,4 @@ A second model read that change, and accepted it.
 | `each_line_is_paid_once_…` fails at 100 steps; the pacer's tests gain a lossy machine | Stricter; as strict, for the older cases have a machine that loses nothing |
 | `only_a_burst_that_has_been_drained_…` expects no pause for datagrams that come a pause apart | The rule has changed, and the test has both sides of the new one |
 | A link's gauge and its answer may follow the twelve hops in which it must settle | **Two hops more, after a rare failure.** The old bound was written before there were gauges. It still holds for every other kind of datagram, and an endless exchange still fails |
+| A forecast charges more for most work | Harsher, and no test's limit has changed |
