@@ -30,6 +30,8 @@ pub(crate) struct Announcements {
     awaited: BTreeMap<BlockId, Header>,
     /// The slot of the last executed block that is at its epoch's boundary height.
     boundary: Option<Slot>,
+    /// The same under a change that is not final yet, until the ledger passes that slot.
+    unproven_boundary: Option<Slot>,
 }
 
 impl Announcements {
@@ -42,7 +44,7 @@ impl Announcements {
     }
 
     pub(crate) fn boundary(&self) -> Option<Slot> {
-        self.boundary
+        self.boundary.max(self.unproven_boundary)
     }
 
     pub(crate) fn change<'a>(&'a self, chain: &'a Chain, hash: Hash) -> Option<&'a EpochChange> {
@@ -102,6 +104,10 @@ impl Announcements {
         self.announced.extend(announced.map(|it| (block, it)));
         if chain.is_boundary(header) {
             self.boundary = Some(block.slot);
+        } else if announced.is_some_and(|(_, height)| height == header.height)
+            && header.kind() == BlockKind::Ordinary
+        {
+            self.unproven_boundary = Some(block.slot);
         }
     }
 
@@ -131,6 +137,7 @@ impl Announcements {
     pub(super) fn forget(&mut self, chain: &Chain, tip: &Header, wanted: impl Fn(BlockId) -> bool) {
         self.changes.retain(|_, change| change.may_yet_be_final(chain, tip));
         self.announced.retain(|block, _| block.slot > tip.slot);
+        self.unproven_boundary.take_if(|slot| *slot <= tip.slot);
         self.awaited.retain(|&block, _| block.slot > tip.slot && wanted(block));
     }
 }

@@ -287,6 +287,12 @@ fn newcomers_are_fed_by_the_archives_of_founders_who_have_left() {
     passes(&Plan::draw(3_000_254), "archive: a block for the validator");
 }
 
+/// Nothing is final from the announcement to the end, and the next epoch needs a validator that rebooted meanwhile.
+#[test]
+fn a_log_can_still_be_confirmed_after_the_boundary_of_a_change_that_was_never_final() {
+    passes(&Plan::draw(3_304_139), "confirmed");
+}
+
 /// Messages are lost and late from just before the boundary. That seldom leaves a certified block behind, so it takes some tries.
 #[test]
 fn a_certified_boundary_block_that_loses_to_another_begins_no_epoch() {
