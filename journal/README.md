@@ -200,6 +200,7 @@ A page called *attacked* tells of an attempt to break a design, and is listed af
 ## Restarts
 
 - [When a restarted validator may vote](restarts.md): the fence
+- [Giving way](giving-way.md): a download at its least window, old blocks on thin lines, and memory that was no leak
 - [Where the time goes after a restart, a pause or a partition](coming-back.md): names, stragglers, snapshots, and why empty blocks still take heights
 - [The audit's misses after a heal](last-misses-after-a-heal.md): a suspicion that never ended, leaders that resigned too soon, and what still takes over 2 s
 - [An intact disk is no lost disk](signing-state.md): what a witness and a leader have signed is recorded, and one rule says when to resume
