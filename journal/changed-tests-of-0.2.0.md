@@ -392,3 +392,4 @@ A second model read that change, and accepted it.
 | `only_a_burst_that_has_been_drained_…` expects no pause for datagrams that come a pause apart | The rule has changed, and the test has both sides of the new one |
 | A link's gauge and its answer may follow the twelve hops in which it must settle | **Two hops more, after a rare failure.** The old bound was written before there were gauges. It still holds for every other kind of datagram, and an endless exchange still fails |
 | A forecast charges more for most work | Harsher, and no test's limit has changed |
+| A validator passes no fence beyond the boundary of a change that is not yet final | Safe, for it only waits longer. One that has rebooted and is needed then waits for its operator |
