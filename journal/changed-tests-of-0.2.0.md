@@ -393,3 +393,4 @@ A second model read that change, and accepted it.
 | A link's gauge and its answer may follow the twelve hops in which it must settle | **Two hops more, after a rare failure.** The old bound was written before there were gauges. It still holds for every other kind of datagram, and an endless exchange still fails |
 | A forecast charges more for most work | Harsher, and no test's limit has changed |
 | A validator passes no fence beyond the boundary of a change that is not yet final | Safe, for it only waits longer. One that has rebooted and is needed then waits for its operator |
+| The lab's `crowd` and `overspender` last 420 s, and not 180 and 60. This followed their misses on memory, and the product has not changed | **The old ones were wrong:** they measured growth while bounded tables still filled. Longer alone would be less strict, so the old spans keep their own bounds on latency, the share of skips is scaled down, and the peak's limit is lowered from 1,000 MB. `overspender` has missed that limit once in two runs |
