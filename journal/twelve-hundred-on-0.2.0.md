@@ -101,3 +101,27 @@ That cannot answer the headline's question. It can answer those that depend on t
 3. Do the lies cost more under protocol 2?
 
 Seventy machines then go back, and 150 validators on the other thirty take the full load with ten million accounts.
+
+### What happened
+
+All 105 machines had AVX-512. Each scenario ran once on `1cc6d27a`, with 200,000 accounts and seed 4417, for 181 core-hours in all. [The summaries](../reports/1200-avx512) are kept. No run had a violation or a transfer unanswered.
+The runs took longer than we had reckoned. We spent what was left on [`fleet-peaks` among 500](../reports/500-avx512), five to a machine, as nearer to the headline than 150. So ten million accounts did not run on this build.
+
+| run | p50 / p99 ms | cores | what else |
+|---|---|---|---|
+| `change`, at 12,000/s | 675 / 3,087 | 0.18 | 1,202 approvals took 8.6 s, and `enact` 8.5 s. The p99 around the boundary was 1,005. |
+| `faults`, at 12,000/s | 740 / 13,758, and 942 once settled | 0.19 | Each heal was made about 2 s before its declared time. After the kill of all, a block closed in 4.0 s. Nine in ten voted within 6 s, 1,194 within 15 s, and the last after 26 s. |
+| `away`, at 12,000/s, from 7 s to 19 s | 753 / 1,525 | 0.18 | One running leader lost its window. 205 of the 240 voted within 20 s, and the last after 46 s. Repair was refused 4,931 times. |
+| `liars`, at 12,000/s for 25 s, on protocol 2 | 828 / 3,492 | 0.19 | One slot took 2.5 s. |
+| 1,000/s, and then 20,000/s for 12 s | 609 / 906; 618 / 903 | 0.11; 0.19 | Twelve at 20,000/s check as many transfers as five at 48,000/s. |
+| 500 validators: 1,000, 48,000 and 57,000/s | 543 / 816; 597 / 925; 608 / 893 | 0.12; 0.35; 0.38 | The median machine was 47% busy, and sent 31,000 and 36,000 datagrams a second. |
+
+These machines were much faster than those of the 150, where the same load took 0.58 cores. We ran no control on them, so **the difference is not a measured gain of the code.**
+
+- **The tail under faults is one large block.** A lost or withheld window leaves a backlog, and the next leader sends it at once, for there is no limit until there has been congestion. In `change` that was 21,773 transfers, to twelve validators behind each link.
+  99 of the 100 machines dropped datagrams, 1.5 million in one second. Blocks then fell to 3,600, below the 4,800 that arrive in a slot, and grew by about 3% each. The backlog lasted eleven seconds. Afterwards the median second's p99 was about 900.
+  `liars` shows the same after a block of 10,706, so it says nothing of protocol 2 against protocol 1. Five to a machine took blocks of 24,000 with no such episode.
+  Two leads, both untried: spread a backlog over a window's blocks, and let the capacity grow faster while it is below what arrives.
+- **Starved hosts lost the slots.** In `change` and `away`, the running leader that was skipped was on a machine whose host took 23 to 45% of its time. In `faults` it led 6 s after a heal.
+- **The late returners were far away, and crowded.** Nearly all were on the two machines in São Paulo and Sydney that held 17 of the fifth each. The others needed about 14 s. We cannot tell the distance from the crowding.
+  The mend of [the shared window](giving-way.md) has not ended slow returns, and each source's own window is the next suspect.
