@@ -252,6 +252,7 @@ A page called *attacked* tells of an attempt to break a design, and is listed af
 - [The audit of 0.1.0](audit-of-0.1.0.md): its verdicts, the earlier audits, and every review of a changed test until then
 - [The first audit of 0.2.0](first-audit-of-0.2.0.md): 69 promises held and 15 broke, on a busy host
 - [The second audit of 0.2.0](second-audit-of-0.2.0.md): 92 held and 11 broke, before epochs
+- [The third audit of 0.2.0](third-audit-of-0.2.0.md): 103 held and 11 broke, before the last mends
 - [The changed tests of 0.2.0, reviewed](changed-tests-of-0.2.0.md): a halt that the judge excuses, and the promises that the list lacks
 - [Fuzzing](fuzzing.md): every decoder
 - [Reviewing the speed work](reviewing-the-speed-work.md): a model review of the shortcuts that right answers rest on, and two forgeries by retired keys
