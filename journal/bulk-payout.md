@@ -53,6 +53,12 @@ Without a mark, `--restored yes` on an empty journal is refused. The price: to p
 
 If the mark goes back too, every file and block is as for a second payout that is meant, so no program can refuse one and make the other.
 
+## A line that is still on its way
+
+A review found two more ways to pay twice from a restored journal. Without `--restored yes` nothing waited for what the lost steps had signed, and after a long pause a follower could hide a line.
+To wait in every resumed run would cost 100 s after each kill. So the state folder now also names the last step that signed, by its number and checksum, before anything of that step is sent.
+A journal that has that step is searched as before. Any other, a moved one included, reads every block and waits out the replay window. So does `--restored yes`. The price falls on users with no state folder, after a kill.
+
 ## What is open
 
 - Power cuts are reasoned about, and were not tested.

@@ -3,7 +3,8 @@
 //! A journal is a folder of numbered steps. Each is a file that appears whole or not at all, is on the disk before anything
 //! that it tells of is sent, and is never changed. So there is no torn end to repair, and any damage is an error.
 //!
-//! A copy of step 0 is kept in the user's state folder. Only that tells a journal which has lost every step from a new one.
+//! The user's state folder has a copy of step 0, and names the last step that signed anything. Only that tells a journal which
+//! has lost every step from a new one, and one which has lost its last steps from a whole one.
 
 use std::fs::{self, File, TryLockError};
 use std::io::{self, BufWriter, Write};
@@ -19,6 +20,8 @@ use crate::table::{Row, reference_cell};
 const FORMAT: u16 = 1;
 /// A copy of the rows, for a user whose file has since been sorted, edited or lost.
 const ROWS_NAME: &str = "begun-with.csv";
+/// In the spare folder: the number and checksum of the step after which nothing new has been sent.
+const MARK_NAME: &str = "last-signed";
 
 /// Where one row stands. It is signed again only after it is `Expired`, so at most one of its transfers can ever take effect.
 #[derive(Debug, Clone, Copy, PartialEq, BorshSerialize, BorshDeserialize)]
@@ -185,6 +188,26 @@ impl Journal {
         self.steps > 0
     }
 
+    /// Whether the mark in the state folder shows that this journal tells of every transfer that was sent under it.
+    pub(super) fn is_known_whole(&self) -> bool {
+        let matches = || {
+            let mark = fs::read(self.plan.spare_folder(&self.folder)?.join(MARK_NAME)).ok()?;
+            let (step, checksum): (u32, Hash) = borsh::from_slice(&mark).ok()?;
+            Some(fs::read(step_path(&self.folder, step)).ok()?.starts_with(&checksum.0))
+        };
+        matches().unwrap_or(false)
+    }
+
+    /// Brings a whole journal's mark up to date, for a run can be killed between a step and its mark.
+    pub(super) fn renew_mark(&self) -> Result<()> {
+        if self.steps < 2 || !self.is_known_whole() {
+            return Ok(());
+        }
+        let last = self.steps - 1;
+        self.mark(last, &self.read_step::<Vec<(u32, State)>>(last)?)
+            .context("cannot write in the state folder")
+    }
+
     /// The lowest block that could hold a transfer which was signed after the last step that is here.
     pub(super) fn first_unknown_height(&self, chain: &Chain) -> Height {
         let expiry = |state: &State| match *state {
@@ -234,13 +257,30 @@ impl Journal {
     pub(super) fn sign(&mut self, places: &[usize], expires: Height) -> Result<()> {
         let is_free = |&place: &usize| matches!(self.states[place], State::Unsigned | State::Expired(_));
         assert!(places.iter().all(is_free), "a row that may be paid is never signed again");
+        let mut noted = Ok(());
         if !self.has_begun() {
+            noted = self.mark(0, &self.plan);
             self.write_step(&self.plan.clone())?;
         }
-        if self.steps == 1 {
-            self.keep_spare();
+        let step = self.steps;
+        if step == 1 {
+            noted = noted.and(self.keep_spare(&step_name(0), &fs::read(step_path(&self.folder, 0))?));
         }
-        self.record(places.iter().map(|&place| (place as u32, State::Signed(expires))).collect())
+        let changes = Vec::from_iter(places.iter().map(|&place| (place as u32, State::Signed(expires))));
+        self.record(changes.clone())?;
+        if let Err(error) = self.mark(step, &changes) {
+            // The earlier mark would vouch for a backup that lacks this step.
+            ensure!(!self.is_known_whole(), "cannot note this step in the state folder: {error}");
+            noted = Err(error);
+        }
+        // A home that cannot be written at all, such as a service's, stops no payout.
+        if let (1, Err(error)) = (step, noted) {
+            crate::output::note(&format!(
+                "warning: cannot note this payout outside its journal ({error}), so the loss of the whole journal would \
+                 go unnoticed; set XDG_STATE_HOME to a folder that can be written"
+            ));
+        }
+        Ok(())
     }
 
     /// Notes proven outcomes, and saves the receipts.
@@ -285,20 +325,15 @@ impl Journal {
         Ok(())
     }
 
-    /// A home that cannot be written, such as a service's, stops no payout.
-    fn keep_spare(&self) {
-        let keep = || -> Result<()> {
-            let spare = self.plan.spare_folder(&self.folder).context("there is no home folder")?;
-            fs::create_dir_all(&spare)?;
-            files::replace(&step_path(&spare, 0), &fs::read(step_path(&self.folder, 0))?)?;
-            Ok(files::sync(&spare)?)
-        };
-        if let Err(error) = keep() {
-            crate::output::note(&format!(
-                "warning: cannot note this payout outside its journal ({error}), so the loss of the whole journal would \
-                 go unnoticed; set XDG_STATE_HOME to a folder that can be written"
-            ));
-        }
+    fn mark(&self, step: u32, value: &impl BorshSerialize) -> Result<()> {
+        self.keep_spare(MARK_NAME, &encode(&(step, self.checksum(step, &encode(value)))))
+    }
+
+    fn keep_spare(&self, name: &str, bytes: &[u8]) -> Result<()> {
+        let spare = self.plan.spare_folder(&self.folder).context("there is no home folder")?;
+        fs::create_dir_all(&spare)?;
+        files::replace(&spare.join(name), bytes)?;
+        Ok(files::sync(&spare)?)
     }
 
     fn checksum(&self, step: u32, body: &[u8]) -> Hash {
@@ -333,7 +368,11 @@ impl Journal {
 }
 
 fn step_path(folder: &Path, step: u32) -> PathBuf {
-    folder.join(format!("{step:06}.step"))
+    folder.join(step_name(step))
+}
+
+fn step_name(step: u32) -> String {
+    format!("{step:06}.step")
 }
 
 /// Where the receipts of `step` are, within the journal.

@@ -1,4 +1,4 @@
-//! A journal that was restored from a backup lacks its last steps, and nothing in it shows that. Only the chain does.
+//! A journal that was restored from a backup lacks its last steps, and nothing in it shows that. The chain has what they paid.
 
 use std::collections::HashMap;
 
@@ -9,7 +9,7 @@ use tidewater_chain::{Address, Height, Payment, Receipt, Reference};
 use super::{Run, is_free};
 use crate::output::progress;
 
-/// So many blocks are read whole, which takes no node's word. For more, a follower's statement is tried first.
+/// So many blocks are read whole, which takes no node's word. For more, a journal that is known to be whole takes a follower's.
 const MOST_WHOLE_BLOCKS: Height = 512;
 /// How often every node is asked for one block.
 const ATTEMPTS: usize = 3;
@@ -52,12 +52,12 @@ impl Run {
             // A node that is cut off proves an old height, but gives no balance.
             self.client.balance(&self.key.address()).await?;
             let now = self.client.height().await?;
-            if now >= search.next + MOST_WHOLE_BLOCKS {
+            let is_whole = self.restored.is_none() && self.journal.borrow().is_known_whole();
+            if is_whole && now >= search.next + MOST_WHOLE_BLOCKS {
                 search.read_statement(now).await?;
             }
             // What the lost steps signed may still be on its way.
-            let wait =
-                if self.restored == Some(Restored::Yes) { self.client.chain().replay_window() } else { 0 };
+            let wait = if is_whole { 0 } else { self.client.chain().replay_window() };
             search.read_blocks(now + wait).await?;
         }
         self.is_searched.set(true);

@@ -1,7 +1,11 @@
 //! `tidewater pay` pays each line once, whatever happens to it.
 
 use std::fs;
-use std::net::TcpListener;
+use std::io::{self, Read, Write};
+use std::net::{TcpListener, TcpStream};
+use std::process::Stdio;
+use std::sync::mpsc;
+use std::thread;
 
 use tidewater_chain::testing::account_key;
 
@@ -13,6 +17,12 @@ const AMOUNT: u64 = 1_000;
 
 fn balance(folder: &Folder, address: impl std::fmt::Display, api: &str) -> u64 {
     folder.json(&format!("balance {address} --api {api}"))["balance"].as_str().unwrap().parse().unwrap()
+}
+
+/// Starts a command for a user who has a state folder, with its stderr going to the file `log`.
+fn spawn_at_home(folder: &Folder, arguments: &str) -> Process {
+    let (mut command, log) = (folder.command(arguments), fs::File::create(folder.path("log")).unwrap());
+    Process(command.env("HOME", folder.path("home")).stdout(Stdio::null()).stderr(log).spawn().unwrap())
 }
 
 #[test]
@@ -51,7 +61,7 @@ fn each_line_is_paid_once_through_kills_damage_and_changed_inputs() {
             .count()
     };
     loop {
-        let (had, mut run) = (steps(), folder.spawn(&pay, "log"));
+        let (had, mut run) = (steps(), spawn_at_home(&folder, &pay));
         assert!(had < 100, "two batches take a few steps, so the runs keep signing the same lines");
         while steps() == had && run.0.try_wait().unwrap().is_none() {
             std::thread::sleep(std::time::Duration::from_millis(1));
@@ -130,6 +140,61 @@ fn a_journal_that_is_restored_from_a_backup_pays_no_line_again() {
     restore("meant-twice");
     folder.ok(&format!("{} --restored no", pay("journal/begun-with.csv", "meant-twice")));
     assert_eq!(balance(&folder, shop, &api), 6 * AMOUNT);
+}
+
+/// The address of a proxy to `api` that passes on no transfer, and a channel that tells when it has held one back.
+fn withholding_proxy(api: String) -> (String, mpsc::Receiver<()>) {
+    let (listener, (held, holds)) = (TcpListener::bind("127.0.0.1:0").unwrap(), mpsc::channel());
+    let address = listener.local_addr().unwrap().to_string();
+    thread::spawn(move || {
+        for mut client in listener.incoming().flatten() {
+            let (mut node, held) = (TcpStream::connect(&api).unwrap(), held.clone());
+            let (mut answers, mut back) = (node.try_clone().unwrap(), client.try_clone().unwrap());
+            thread::spawn(move || io::copy(&mut answers, &mut back));
+            thread::spawn(move || {
+                let mut bytes = [0; 4096];
+                while let Ok(count @ 1..) = client.read(&mut bytes) {
+                    if bytes.starts_with(b"POST") {
+                        let _ = held.send(());
+                        return;
+                    }
+                    let _ = node.write_all(&bytes[..count]);
+                }
+            });
+        }
+    });
+    (address, holds)
+}
+
+#[test]
+fn a_restored_journal_waits_unasked_for_a_line_that_is_still_on_its_way() {
+    let (folder, port, shop) = (Folder::new(), free_ports(2), account_key(101).address());
+    let _devnet = folder.devnet(1, port);
+    let api = format!("127.0.0.1:{port}");
+    let pay =
+        |api: &str| spawn_at_home(&folder, &format!("pay rent.csv --key alice.key --journal j --api {api}"));
+    let transfer = |to, reference| {
+        folder.ok(&format!(
+            "transfer --key alice.key --to {to} --amount {AMOUNT} --reference {reference} --api {api}"
+        ))
+    };
+    folder.write("rent.csv", format!("{shop},{AMOUNT},May\n"));
+    let (proxy, holds) = withholding_proxy(api.clone());
+    let mut first = pay(&proxy);
+    holds.recv().unwrap();
+    first.0.kill().unwrap();
+    first.0.wait().unwrap();
+    fs::remove_file(folder.path("j/000001.step")).unwrap();
+
+    let mut second = pay(&api);
+    // Each takes a block. The last stands for the transfer that was held back.
+    for reference in ["a", "b", "c", "d"] {
+        transfer(account_key(102).address(), reference);
+    }
+    transfer(shop, "May");
+    assert_eq!(second.0.wait().unwrap().code(), Some(3), "{}", folder.read("log"));
+    assert!(folder.read("log").contains("no record of it"));
+    assert_eq!(balance(&folder, shop, &api), AMOUNT);
 }
 
 /// A chain, and a user with a home who has paid two lines once. The journal is then put back as it was before: absent.
