@@ -12,7 +12,7 @@ It leaves out clients, leading, loss and snapshots, and the validator is no coll
 
 ## Cost against roofline
 
-These are milliseconds of processor a second, on five cores of a Xeon (Emerald Rapids) whose host was overloaded, which adds about half to everything. The two builds ran side by side, once, for 12 s.
+[The last section](#where-it-stands) has the current table. These are milliseconds of processor a second, on five cores of a Xeon (Emerald Rapids) whose host was overloaded, which adds about half to everything. The two builds ran side by side, once, for 12 s.
 There are 200,000 accounts, so **known keys are flattered:** with ten million they gain nothing. Rooflines are arithmetic, from [parts](cost-of-a-transfer.md) [measured](datagrams.md) on a quiet machine.
 
 | thread | at 1,000/s: `73144e13` | `48a0c1ec` | at 48,000/s: `73144e13` | `48a0c1ec` | roofline | what is left |
@@ -139,3 +139,22 @@ They had come from warm loops. We held them against `solo` with ten million acco
 
 The charges are arithmetic, from the counts of that run. Receiving leaves out the 20 that its wake-ups cost at any load. A leader's own work was not measured again.
 We first let the dearer pairing raise the cost of finding a bad signer too, which we had not measured. `badly_signed_words_cost_no_honest_leader_its_window_on_two_workers` then failed. It passes with the 4 ms of before, so that margin is under 60%.
+On seeds 8101 to 8103, the forecast of 150 gave 535 / 804, 519 / 794 and 555 / 834 on `2355d717`, and gives 538 / 808, 523 / 799 and 558 / 840 with these costs. The seed matters more, and the 520 / 793 that we had quoted was a kind one.
+
+## Where it stands
+
+`2355d717` and `1cc6d27a` ran alternately on the Zen 4, at a load average of about 6. At 48,000/s they took 483, 468 and 463, and **473, 439 and 468.** At 1,000/s they took 115, 126 and 124, and **112, 110 and 113.**
+So the third pass gains 9% when idle, and nothing beyond the noise at full load. We had expected a quiet machine to be cheaper, but the idle cost is higher there, perhaps because each wake-up finds a sleeping core.
+
+| thread, as medians | at 1,000/s | at 48,000/s | roofline at 48,000/s |
+|---|---:|---:|---:|
+| checkers and workers | 15 | 196 | 125 |
+| core | 34 | 98 | 20 |
+| receiving | 26 | 62 | 23 |
+| sending | 11 | 52 | 23 |
+| archive | 2 | 25 | 14 |
+| votes | 19 | 15 | 10 |
+| disk | 3 | 13 | 4 |
+| **all** | **112** | **468** | **220** |
+
+0.1.0 could not be measured so, for it does not read the key files that the lab now writes.
