@@ -394,3 +394,25 @@ A second model read that change, and accepted it.
 | A forecast charges more for most work | Harsher, and no test's limit has changed |
 | A validator passes no fence beyond the boundary of a change that is not yet final | Safe, for it only waits longer. One that has rebooted and is needed then waits for its operator |
 | The lab's `crowd` and `overspender` last 420 s, and not 180 and 60. This followed their misses on memory, and the product has not changed | **The old ones were wrong:** they measured growth while bounded tables still filled. Longer alone would be less strict, so the old spans keep their own bounds on latency, the share of skips is scaled down, and the peak's limit is lowered from 1,000 MB. `overspender` has missed that limit once in two runs |
+
+## The payout's mark, after the audit
+
+Another model, which wrote none of it, read and tried `fa1691fd`.
+
+**`each_line_is_paid_once_…` is as strict with a home.** Its kills, lines and assertions are the same, and its resumed runs search without a wait, as they did before. Without a home they would now wait out the replay window, which would hide races.
+No test now kills and resumes a payout that has no home. The runs below did, with the same results as with one.
+
+| on a devnet of four, in release builds | before | after |
+|---|---|---|
+| The signing step is lost, and its held transfer arrives 8 s into the next run | **paid twice,** status 0 | paid once, status 3 |
+| The same, but it never arrives | not run | paid once, after 103 s |
+| The whole journal is removed, then `--restored yes` (with a home) | not run | paid once |
+| 10,000 lines to one account, three times, at a load average over 70 | 0.75 to 0.83 s | 0.61 to 0.87 s |
+
+The scenario `payouts` ran once, at a load average of 65 to 76 on 32 cores, and broke nothing.
+
+These are from reading, and were not run:
+
+- **A journal that is not known to be whole is stranded if no node keeps the blocks since its last step.** A follower's statement used to serve, and now not even `--restored yes` takes it. The error still asks for a follower, and `--restored no` is safe only for a whole journal.
+- A state folder that fills up or turns read-only in the middle of a payout stops it, until that is mended or `XDG_STATE_HOME` names another.
+- A double payment seems still to be possible after two restores. A restored journal signs, and is killed before its mark. The next run sends that step and leaves the old mark, which then vouches for a backup of the first history, while the new transfer is on its way.
