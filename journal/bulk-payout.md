@@ -58,6 +58,8 @@ If the mark goes back too, every file and block is as for a second payout that i
 A review found two more ways to pay twice from a restored journal. Without `--restored yes` nothing waited for what the lost steps had signed, and after a long pause a follower could hide a line.
 To wait in every resumed run would cost 100 s after each kill. So the state folder now also names the last step that signed, by its number and checksum, before anything of that step is sent.
 A journal that has that step is searched as before. Any other, a moved one included, reads every block and waits out the replay window. So does `--restored yes`. The price falls on users with no state folder, after a kill.
+A restored journal now also needs a node that can still give those blocks, and a state folder that fills up stops a payout until it is mended. Neither pays twice.
+The second reader found that an old mark could vouch for a second backup. So the mark now moves before a searched journal signs. That last change has had no second reader, and has no test of its own.
 
 ## What is open
 

@@ -107,7 +107,7 @@ impl Search<'_> {
                 Err(error) if failures + 1 == ATTEMPTS => {
                     return Err(anyhow!(
                         "cannot search block {} for lines that were paid since the last run: {error}\nName a follower \
-                         with --api, or add `--restored no` if this journal was never restored from a backup.",
+                         that keeps it with --api, or add `--restored no` if this journal was never restored from a backup.",
                         self.next
                     ));
                 }
