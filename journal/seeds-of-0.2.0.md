@@ -32,3 +32,49 @@ Both seeds pass if leavers stay until they are released. We left the seeds as th
 | At a start, take a snapshot at any of the usual heights | It would help a quarter or half of these seeds, and one real case in 128 |
 | Take one at whatever height the ledger has | The activation delay is rounded so that a snapshot's height says whether it follows the announcement. Other heights break that |
 | Keep snapshots on disk, or take the boundary's from its draft | Either should mend it. Both are new design, and were not built |
+
+**A rebooted validator lost its log for the next epoch, and the chain stopped for good (3,304,139; mended).** One that has a log passes no fence beyond the boundary block. But it knew of a boundary only once the change was final.
+With nothing final for a whole activation delay, it passed such a fence, and no operator could then confirm it. The boundary of a change that is only announced now counts too. The price: in that stretch a needed validator waits for `confirm`.
+Two ideas were dropped. To pass no fence while any change is only announced would call for operators far more often. To keep that boundary for good would let a losing branch block every later fence.
+
+These three came after the code was frozen, and are open:
+
+- **A validator resumed two blocks short (3,717,802).** Until an epoch has a final block, a welcome names slot 0 as final. The validator then requires the boundary block, but only while it knows of no final block in the new epoch itself. Here that came in between, so being within four slots was enough. By reading, it serves no client until it has the boundary block. `update_phase` should require that block in both arms.
+- **253 entries of state, against a bound of 250 (7,732,020),** in the event that made 68 blocks final, just before a boundary. We have not found which table holds them.
+- **Nothing final for 240 s, with every datagram up to 5 s late (1,733,591).** Timeouts grow by 5% a window, and 35 windows had passed. Blocks were just beginning to be certified.
+
+## Cheaper seeds
+
+The profile is flat. The validators take half, the archivists a fifth, the real signatures of proposals a tenth, and the oracle about 4%. So the harness has little to give.
+
+| change | gain by itself |
+|---|---|
+| A cache of the leaders that were drawn lately. This is in the product | The draws were 7.9% of a profile |
+| A program of the simulator alone, with thin LTO, `target-cpu=native`, profile-guided optimisation, and free lists that reuse the last freed block | Not measured apart. Allocation was 7.6% of the profile, nearly all of it cache misses |
+| Both | Seeds 3,000,000 to 3,000,016 fell from 16.6 to 8.7 s of processor, and 800,000 to 800,016 from 6.4 to 3.9 s. One run each, on a busy machine, with other mends between the two commits |
+
+That program made the large run, with overflow checks on in the crates that it runs. What went wrong with it:
+
+- Fat LTO was stopped after five minutes in its last step.
+- With those flags `eval_poly` of the Reed-Solomon library took four times as long, so that library was built without them.
+- A few commits later the same seeds took 11.5 s where they had taken 9.8, and a new profile cured that.
+
+## Counts
+
+Only finished chunks are counted.
+
+| code | seeds | from 3,000,000..4,000,000 | failed |
+|---|---|---|---|
+| 2355d717 | 1,810 | 960 | none |
+| two trees just before 5154359b | 2,748 | 1,848 | none |
+| 5154359b | 3,740 | 1,680 | none |
+| 435223a5 | 4,015 | 1,240 | 3301807, 3302205 |
+| f020128f | 2,037 | 828 | none |
+| 811b6704 | 10,640 | 4,740 | 3304139 |
+| 3bc73b2c, before its test was added | 8,820 | 4,520 | 3308976, 3309085 |
+| **1cc6d27a** | **42,950** | **21,050** | 1733591, 1736321, 3717802, 7732020; 3713054, 3713134, 3713213, 3719829, 3724938, 3725758, 3728569, 3733122, 3734212 |
+
+Those after the semicolon, and the two of 3bc73b2c, are the newcomers' stall: each passes when replayed with leavers who wait for their release. 1736321 has the same delays and the same failure as 1733591.
+
+The last run drew on these in equal parts: 3,713,000..3,763,000; and 20,000 from 731,000, 15,000 from 1,731,000, 5,000 each from 2,731,000 and 7,731,000, 3,000 from 941,000 and 2,000 from 843,000. We found no record of an earlier run of any.
+32 free cores ran 3,300 a minute. The run had seven such minutes, and ten on a shared machine.
