@@ -15,6 +15,7 @@ mod empty_after_a_partition;
 mod empty_disk;
 mod endless_snapshot;
 mod example_44;
+mod failing_seeds;
 mod forged_in_the_log;
 mod hidden_parent;
 mod junk_ahead;

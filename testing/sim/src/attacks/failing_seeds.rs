@@ -1,0 +1,29 @@
+//! Drawn seeds that show a known issue. Any change of timing can make one pass without mending its cause.
+
+use crate::oracle::Stop;
+use crate::plan::Plan;
+use crate::play;
+
+fn assert_passes(seed: u64) {
+    if let Err(Stop::Violation(check, detail)) = play(&Plan::draw(seed), false).0 {
+        panic!("{check}: {detail}");
+    }
+}
+
+#[test]
+#[should_panic(expected = "catches up first: 1 votes at height 78")]
+fn one_that_restarts_as_an_epoch_begins_has_the_boundary_block_before_it_votes() {
+    assert_passes(3_717_802);
+}
+
+#[test]
+#[should_panic(expected = "bounded state")]
+fn state_is_within_its_bound_as_a_long_stretch_before_a_boundary_becomes_final() {
+    assert_passes(7_732_020);
+}
+
+#[test]
+#[should_panic(expected = "live while slow")]
+fn timeouts_outgrow_delays_of_five_seconds_within_four_minutes() {
+    assert_passes(1_733_591);
+}
