@@ -416,3 +416,20 @@ These are from reading, and were not run:
 - **A journal that is not known to be whole is stranded if no node keeps the blocks since its last step.** A follower's statement used to serve, and now not even `--restored yes` takes it. The error still asks for a follower, and `--restored no` is safe only for a whole journal.
 - A state folder that fills up or turns read-only in the middle of a payout stops it, until that is mended or `XDG_STATE_HOME` names another.
 - A double payment seems still to be possible after two restores. A restored journal signs, and is killed before its mark. The next run sends that step and leaves the old mark, which then vouches for a backup of the first history, while the new transfer is on its way.
+
+## The mark moves before a restored journal signs
+
+A further model, which wrote none of it, read `0737e67b`. No test has changed.
+**By reading, it closes the last case above if the state folder can be written, and strands a payout in no new way.**
+The scenario `payouts` ran once on its release build, at a load average of 47 to 83 on 32 cores, and broke nothing.
+
+**Two restores can still pay a line twice, with status 0, even with `--restored yes`.** This was run once on a devnet of one, and once with the same result on a build from before the commit. It has no test.
+
+1. A run is killed after its signing step and before that step's mark, so nothing is sent: `strace -f -e inject=rename:signal=KILL:when=3`. The journal is copied.
+2. The journal loses that step. The mark calls it whole, so the next run signs with a later last height, and pays at once.
+3. The copy is put back before its transfer has expired. `pay_all` sends signed rows before any search, so a line of 1,000 has paid 2,000.
+
+These are from reading, and were not run:
+
+- The commit opens that same window to a journal that had been restored and searched before the kill. It used to wait again in step 2.
+- If the old mark can be read but not replaced, a restored journal signs and sends all the same, with no warning after step 1. That mark still vouches for a backup of the first history while the new transfer is on its way.
