@@ -198,14 +198,6 @@ impl Journal {
         matches().unwrap_or(false)
     }
 
-    /// Brings a whole journal's mark up to date, for a run can be killed between a step and its mark.
-    pub(super) fn renew_mark(&self) -> Result<()> {
-        if self.is_known_whole() {
-            self.mark_last().context("cannot write in the state folder")?;
-        }
-        Ok(())
-    }
-
     /// The lowest block that could hold a transfer which was signed after the last step that is here.
     pub(super) fn first_unknown_height(&self, chain: &Chain) -> Height {
         let expiry = |state: &State| match *state {
@@ -257,18 +249,16 @@ impl Journal {
         assert!(places.iter().all(is_free), "a row that may be paid is never signed again");
         let mut noted = Ok(());
         if !self.has_begun() {
-            noted = self.mark(0, self.checksum(0, &encode(&self.plan)));
+            noted = self.mark(&self.plan);
             self.write_step(&self.plan.clone())?;
-        } else if !self.is_known_whole() {
-            // The search has made it whole, and the old mark must vouch for no other backup.
-            noted = self.mark_last();
         }
         let step = self.steps;
         if step == 1 {
             noted = noted.and(self.keep_spare(&step_name(0), &fs::read(step_path(&self.folder, 0))?));
         }
-        self.record(places.iter().map(|&place| (place as u32, State::Signed(expires))).collect())?;
-        if let Err(error) = self.mark_last() {
+        let changes = Vec::from_iter(places.iter().map(|&place| (place as u32, State::Signed(expires))));
+        // The mark comes first, so that no copy of the journal has a signing step beyond it.
+        if let Err(error) = self.mark(&changes) {
             // The earlier mark would vouch for a backup that lacks this step.
             ensure!(!self.is_known_whole(), "cannot note this step in the state folder: {error}");
             noted = Err(error);
@@ -280,7 +270,7 @@ impl Journal {
                  go unnoticed; set XDG_STATE_HOME to a folder that can be written"
             ));
         }
-        Ok(())
+        self.record(changes)
     }
 
     /// Notes proven outcomes, and saves the receipts.
@@ -325,14 +315,9 @@ impl Journal {
         Ok(())
     }
 
-    fn mark(&self, step: u32, checksum: Hash) -> Result<()> {
-        self.keep_spare(MARK_NAME, &encode(&(step, checksum)))
-    }
-
-    fn mark_last(&self) -> Result<()> {
-        let step = self.steps - 1;
-        let bytes = fs::read(step_path(&self.folder, step))?;
-        self.mark(step, Hash(*bytes.first_chunk().context("the last step is damaged")?))
+    /// Names the step that is about to be written.
+    fn mark(&self, value: &impl BorshSerialize) -> Result<()> {
+        self.keep_spare(MARK_NAME, &encode(&(self.steps, self.checksum(self.steps, &encode(value)))))
     }
 
     fn keep_spare(&self, name: &str, bytes: &[u8]) -> Result<()> {

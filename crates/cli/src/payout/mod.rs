@@ -225,9 +225,6 @@ impl Run {
     }
 
     async fn pay_all(&self) -> Result<()> {
-        if !self.places(is_signed).is_empty() {
-            self.journal.borrow().renew_mark()?;
-        }
         // What an earlier run signed comes first, for until it is settled the balance does not tell what can still be paid.
         self.in_batches(&self.places(is_signed), async |batch| self.send(batch).await).await?;
         self.search_chain().await?;
