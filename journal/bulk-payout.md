@@ -59,7 +59,8 @@ A review found two more ways to pay twice from a restored journal. Without `--re
 To wait in every resumed run would cost 100 s after each kill. So the state folder now also names the last step that signed, by its number and checksum, before anything of that step is sent.
 A journal that has that step is searched as before. Any other, a moved one included, reads every block and waits out the replay window. So does `--restored yes`. The price falls on users with no state folder, after a kill.
 A restored journal now also needs a node that can still give those blocks, and a state folder that fills up stops a payout until it is mended. Neither pays twice.
-The second reader found that an old mark could vouch for a second backup. So the mark now moves before a searched journal signs. That last change has no test of its own. Another model has read it, and [found an older way in which two restores pay twice](changed-tests-of-0.2.0.md#the-mark-moves-before-a-restored-journal-signs), which is open.
+The second reader found that an old mark could vouch for a second backup. We patched that case, and another model then [paid twice with two restores](changed-tests-of-0.2.0.md#the-mark-moves-before-a-restored-journal-signs).
+The fault was the order: a step was written before its mark, to spare a kill between them the wait. The mark now comes first, and both patches are gone. That model's steps, with the kill moved to just after the step, then paid once. This last change has had no second reader, and has no test of its own.
 
 ## What is open
 
