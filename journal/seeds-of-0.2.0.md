@@ -72,9 +72,9 @@ Only finished chunks are counted.
 | f020128f | 2,037 | 828 | none |
 | 811b6704 | 10,640 | 4,740 | 3304139 |
 | 3bc73b2c, before its test was added | 8,820 | 4,520 | 3308976, 3309085 |
-| **1cc6d27a** | **42,950** | **21,050** | 1733591, 1736321, 3717802, 7732020; 3713054, 3713134, 3713213, 3719829, 3724938, 3725758, 3728569, 3733122, 3734212 |
+| **1cc6d27a** | **100,000** | **50,000** | 750945, 1733591, 1736321, 2734100, 3717802, 7732020; 3713054, 3713134, 3713213, 3719829, 3724938, 3725758, 3728569, 3733122, 3734212, 3739197, 3742889, 3750527, 3751446, 3752911, 3758317, 3759410, 7734384 |
 
 Those after the semicolon, and the two of 3bc73b2c, are the newcomers' stall: each passes when replayed with leavers who wait for their release. 1736321 has the same delays and the same failure as 1733591.
 
 The last run drew on these in equal parts: 3,713,000..3,763,000; and 20,000 from 731,000, 15,000 from 1,731,000, 5,000 each from 2,731,000 and 7,731,000, 3,000 from 941,000 and 2,000 from 843,000. We found no record of an earlier run of any.
-32 free cores ran 3,300 a minute. The run had seven such minutes, and ten on a shared machine.
+32 free cores ran 3,300 a minute. 750945 and 2734100 each skip an honest leader's slot, and have not been analysed.
