@@ -90,14 +90,18 @@ async fn in_a_stall_a_transfer_is_pending() {
     cluster.stop(1);
     let transfer = cluster.transfer(0, 0, 1).await;
     let id = transfer.id(&cluster.test.chain.id());
-    let path = format!("/v1/transfers/{id}");
-    assert_eq!(cluster.get(0, &path).await.json::<TransferStatus>(), TransferStatus::Unknown { id });
+    let (plain, of_any_age) = (format!("/v1/transfers/{id}"), format!("/v1/transfers/{id}?min_height=0"));
+    assert_eq!(cluster.get(0, &of_any_age).await.json::<TransferStatus>(), TransferStatus::Unknown { id });
     let reply =
         cluster.send(0, "POST", "/v1/transfers?wait_ms=0", serde_json::to_vec(&transfer).unwrap()).await;
     assert_eq!(reply.0.status(), 202);
-    assert_eq!(cluster.get(0, &path).await.json::<TransferStatus>(), TransferStatus::Pending { id });
+    assert_eq!(cluster.get(0, &of_any_age).await.json::<TransferStatus>(), TransferStatus::Pending { id });
     cluster.wait_for(0, |status| !status.healthy).await;
     assert_eq!(cluster.get(0, "/health").await.0.status(), 503);
+    // After six slots, the transfer may be final elsewhere for all that it knows.
+    cluster.wait_for(0, |status| status.since_final_ms > 2_500).await;
+    assert_eq!(cluster.get(0, &plain).await.code(), Code::CatchingUp);
+    assert_eq!(cluster.get(0, &of_any_age).await.json::<TransferStatus>(), TransferStatus::Pending { id });
 }
 
 #[tokio::test]
