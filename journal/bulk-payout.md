@@ -60,7 +60,11 @@ To wait in every resumed run would cost 100 s after each kill. So the state fold
 A journal that has that step is searched as before. Any other, a moved one included, reads every block and waits out the replay window. So does `--restored yes`. The price falls on users with no state folder, after a kill.
 A restored journal now also needs a node that can still give those blocks, and a state folder that fills up stops a payout until it is mended. Neither pays twice.
 The second reader found that an old mark could vouch for a second backup. We patched that case, and another model then [paid twice with two restores](changed-tests-of-0.2.0.md#the-mark-moves-before-a-restored-journal-signs).
-The fault was the order: a step was written before its mark, to spare a kill between them the wait. The mark now comes first, and both patches are gone. That model's steps, with the kill moved to just after the step, then paid once. This last change has had no second reader, and has no test of its own.
+The fault was the order: a step was written before its mark, to spare a kill between them the wait. The mark now comes first, and both patches are gone. That model's steps, with the kill moved to just after the step, then paid once.
+
+One case was left. If the mark could not be replaced, `pay` stopped only when that mark matched the journal in hand. But the danger is the other history, which it still matches.
+So any mark that stays now stops the run before its step is written. `a_restored_journal_signs_nothing_while_its_old_mark_cannot_be_replaced` failed before that, and also holds the order of mark and step.
+A run that cannot see the mark at all, under another home, is like a home that went back, and is listed with that limit.
 
 ## What is open
 

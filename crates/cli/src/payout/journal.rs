@@ -191,7 +191,7 @@ impl Journal {
     /// Whether the mark in the state folder shows that this journal tells of every transfer that was sent under it.
     pub(super) fn is_known_whole(&self) -> bool {
         let matches = || {
-            let mark = fs::read(self.plan.spare_folder(&self.folder)?.join(MARK_NAME)).ok()?;
+            let mark = fs::read(self.mark_path()?).ok()?;
             let (step, checksum): (u32, Hash) = borsh::from_slice(&mark).ok()?;
             Some(fs::read(step_path(&self.folder, step)).ok()?.starts_with(&checksum.0))
         };
@@ -259,8 +259,10 @@ impl Journal {
         let changes = Vec::from_iter(places.iter().map(|&place| (place as u32, State::Signed(expires))));
         // The mark comes first, so that no copy of the journal has a signing step beyond it.
         if let Err(error) = self.mark(&changes) {
-            // The earlier mark would vouch for a backup that lacks this step.
-            ensure!(!self.is_known_whole(), "cannot note this step in the state folder: {error}");
+            // Any earlier mark would vouch for a backup that lacks this step.
+            if let Some(path) = self.mark_path().filter(|it| it.exists()) {
+                bail!("cannot replace {}: {error}; make its folder writable", path.display());
+            }
             noted = Err(error);
         }
         // A home that cannot be written at all, such as a service's, stops no payout.
@@ -313,6 +315,10 @@ impl Journal {
                 state;
         }
         Ok(())
+    }
+
+    fn mark_path(&self) -> Option<PathBuf> {
+        Some(self.plan.spare_folder(&self.folder)?.join(MARK_NAME))
     }
 
     /// Names the step that is about to be written.

@@ -3,10 +3,12 @@
 use std::fs;
 use std::io::{self, Read, Write};
 use std::net::{TcpListener, TcpStream};
+use std::os::unix::fs::PermissionsExt;
 use std::process::Stdio;
 use std::sync::mpsc;
 use std::thread;
 
+use rustix::thread::{CapabilitySet, remove_capability_from_bounding_set};
 use tidewater_chain::testing::account_key;
 
 use crate::common::{Folder, Process, free_ports};
@@ -194,6 +196,44 @@ fn a_restored_journal_waits_unasked_for_a_line_that_is_still_on_its_way() {
     transfer(shop, "May");
     assert_eq!(second.0.wait().unwrap().code(), Some(3), "{}", folder.read("log"));
     assert!(folder.read("log").contains("no record of it"));
+    assert_eq!(balance(&folder, shop, &api), AMOUNT);
+}
+
+#[test]
+fn a_restored_journal_signs_nothing_while_its_old_mark_cannot_be_replaced() {
+    if rustix::process::geteuid().is_root() {
+        // The programs that this thread starts then heed permissions.
+        remove_capability_from_bounding_set(CapabilitySet::DAC_OVERRIDE).unwrap();
+    }
+    let (folder, port, shop) = (Folder::new(), free_ports(2), account_key(101).address());
+    let _devnet = folder.devnet(1, port);
+    let api = format!("127.0.0.1:{port}");
+    let pay = |rest: &str| {
+        spawn_at_home(&folder, &format!("pay rent.csv --key alice.key --journal j --api {rest}"))
+    };
+    folder.write("rent.csv", format!("{shop},{AMOUNT},May\n"));
+    let (proxy, holds) = withholding_proxy(api.clone());
+    let first = pay(&proxy);
+    holds.recv().unwrap();
+    drop(first);
+    let step = folder.path("j/000001.step");
+    fs::rename(&step, folder.path("backup")).unwrap();
+
+    let spare = fs::read_dir(folder.path("home/.local/state/tidewater/payouts")).unwrap().next();
+    let spare = spare.unwrap().unwrap().path();
+    let set_mode = |mode| fs::set_permissions(&spare, fs::Permissions::from_mode(mode)).unwrap();
+    set_mode(0o555);
+    // The flag spares the test a search that would find nothing.
+    let status = pay(&format!("{api} --restored no")).0.wait().unwrap();
+    set_mode(0o755);
+    assert_eq!(status.code(), Some(3), "{}", folder.read("log"));
+    assert!(folder.read("log").contains(spare.to_str().unwrap()), "{}", folder.read("log"));
+    // The next run would send a step that was written before its mark.
+    assert!(!step.exists());
+    assert_eq!(balance(&folder, shop, &api), 0);
+
+    fs::rename(folder.path("backup"), &step).unwrap();
+    assert!(pay(&api).0.wait().unwrap().success(), "{}", folder.read("log"));
     assert_eq!(balance(&folder, shop, &api), AMOUNT);
 }
 
