@@ -77,4 +77,8 @@ Only finished chunks are counted.
 Those after the semicolon, and the two of 3bc73b2c, are the newcomers' stall: each passes when replayed with leavers who wait for their release. 1736321 has the same delays and the same failure as 1733591.
 
 The last run drew on these in equal parts: 3,713,000..3,763,000; and 20,000 from 731,000, 15,000 from 1,731,000, 5,000 each from 2,731,000 and 7,731,000, 3,000 from 941,000 and 2,000 from 843,000. We found no record of an earlier run of any.
-32 free cores ran 3,300 a minute. 750945 and 2734100 each skip an honest leader's slot, and have not been analysed.
+32 free cores ran 3,300 a minute.
+
+750945 and 2734100 each skip the last slot of an honest leader's window, after votes that came about a slot late. We first guessed that each vote waited for the next seal. It does not.
+In both, one validator has just passed its fence, with 23% and 29% of the stake. It votes in that window but gives no word, since an earlier life may have. Another 19% is Byzantine, so the honest witnesses have 58% and 52%,
+and each block waits for a Byzantine word. The oracle owes the leader its slots as soon as that validator votes. We changed neither the rule nor the oracle.

@@ -27,3 +27,9 @@ fn state_is_within_its_bound_as_a_long_stretch_before_a_boundary_becomes_final()
 fn timeouts_outgrow_delays_of_five_seconds_within_four_minutes() {
     assert_passes(1_733_591);
 }
+
+#[test]
+#[should_panic(expected = "honest leaders: slot 84 of 4 is skipped")]
+fn an_honest_leader_keeps_its_slots_in_the_first_window_after_a_needed_witness_passes_its_fence() {
+    assert_passes(750_945);
+}
