@@ -4,6 +4,8 @@ use std::fs;
 use std::io::{BufRead, BufReader};
 use std::process::Stdio;
 
+use serde_json::Value;
+
 use crate::chain::Chain;
 use crate::common::{Process, eventually};
 
@@ -35,6 +37,9 @@ fn payouts_a_watch_and_followers_go_through_a_change_of_stakes_and_of_the_fee() 
     let money = format!("--fee 2 --max-fee 2 --fee-account {till} --issuer consent.json --max-supply 600000");
     chain.propose(&format!("--stake v0=2 {money} --currency EUR --decimals 2"), chain.all());
     let (boundary, mut payouts) = (chain.enact(), 0);
+    // `enact` waits for the validators, and only the follower can tell `pay` of the currency.
+    let knows_change = |status: Value| status["boundary_height"] == boundary || status["epoch"] == 1;
+    eventually("the follower knows of the change", || knows_change(chain.status(3)));
     folder.write("lines.csv", format!("{bo},0.10 EUR\n").repeat(20));
     while payouts < 2 || chain.height(3) < Some(boundary + 12) {
         folder.ok(&format!("pay lines.csv --key shop.key --journal paid-{payouts} {api}"));
