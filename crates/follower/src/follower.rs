@@ -119,6 +119,7 @@ impl Follower {
             sources,
             validators,
             balance_turns,
+            damage_turn: Semaphore::new(1).into(),
             index,
             progress: progress.clone(),
         });

@@ -28,6 +28,8 @@ pub(crate) struct Handle {
     /// Asks the same sources for what only validators have.
     pub(crate) validators: Client,
     pub(crate) balance_turns: Semaphore,
+    /// One report of damage at a time. Each can cost the core a search of the log, and the mended block would wait behind all.
+    pub(crate) damage_turn: Arc<Semaphore>,
     pub(crate) index: Arc<Index>,
     pub(crate) progress: Arc<Progress>,
 }
@@ -233,6 +235,8 @@ impl Backend for Handle {
 
     fn mend(&self, block: BlockId) {
         // If it is refused, the next reader of the block asks again.
-        drop(self.inbox.try_send(Input::Damaged(block)));
+        if let Ok(turn) = self.damage_turn.clone().try_acquire_owned() {
+            drop(self.inbox.try_send(Input::Damaged(block, turn)));
+        }
     }
 }
