@@ -161,9 +161,8 @@ async fn a_node_with_retired_keys_cannot_hide_their_retirement_from_a_client_tha
     let forged = *fork.truth().last().unwrap();
     let (id, expires) = (forged.id(&stage.world.test.chain.id()), Some(forged.payment.expires));
     let [liar, honest] = [fork.world.serve(Conduct::Honest).await, stage.world.serve(Conduct::Honest).await];
-    let believes = async |nodes| {
-        matches!(Client::with_epochs(fresh(&stage).into(), nodes).receipt(&id, expires).await, Ok(Some(_)))
-    };
+    let believes =
+        async |nodes| matches!(patient_client_of(&stage, nodes).receipt(&id, expires).await, Ok(Some(_)));
     assert!(believes(vec![liar.clone()]).await, "alone, nobody can tell");
     assert!(!believes(vec![liar, honest]).await);
 }
@@ -183,9 +182,13 @@ async fn quick_liar((stage, fork): &(Stage, Stage)) -> Vec<Endpoint> {
     vec![fork.world.serve(Conduct::Honest).await, stage.world.serve(slow).await]
 }
 
-/// A client of both that knows only the genesis. However busy the machine, it waits for the slower.
 async fn patient_client(chains: &(Stage, Stage)) -> Client {
-    let client = Client::with_epochs(fresh(&chains.0).into(), quick_liar(chains).await);
+    patient_client_of(&chains.0, quick_liar(chains).await)
+}
+
+/// A client that knows only the genesis. However busy the machine, it waits for the slower node.
+fn patient_client_of(stage: &Stage, nodes: Vec<Endpoint>) -> Client {
+    let client = Client::with_epochs(fresh(stage).into(), nodes);
     let timing = Timing::of(client.chain());
     client.with_timing(Timing { patience: timing.request, ..timing })
 }

@@ -13,10 +13,10 @@ use crate::fake::Conduct;
 use crate::harness::{Stage, eventually, shop};
 use crate::lies::forgers;
 
-/// The node's first word on `transfer`. It says `busy` if it has none within 0.9 s, and a busy machine can take longer.
+/// The node's verdict on `transfer`. With no wait it would give up after 500 ms, of which 400 pass before it asks a second source.
 async fn verdict(endpoint: &Endpoint, transfer: &Transfer) -> Result<TransferStatus, Fault> {
     eventually("it has a verdict", async || {
-        let answer = endpoint.submit(transfer, Duration::ZERO).await;
+        let answer = endpoint.submit(transfer, Duration::from_secs(10)).await;
         (!answer.as_ref().is_err_and(|it| it.code() == Some(Code::Busy))).then_some(answer)
     })
     .await
