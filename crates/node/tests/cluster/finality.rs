@@ -28,8 +28,10 @@ fn receipt(cluster: &Cluster, reply: &Reply) -> Receipt {
     *receipt
 }
 
+/// As the validator has it at once, with no barrier in which to catch up.
 async fn balance(cluster: &Cluster, id: usize, transfer: &Transfer) -> u64 {
-    cluster.get(id, &format!("/v1/accounts/{}", transfer.payment.receiver)).await.json::<Account>().balance
+    let path = format!("/v1/accounts/{}?min_height=0", transfer.payment.receiver);
+    cluster.get(id, &path).await.json::<Account>().balance
 }
 
 #[tokio::test]

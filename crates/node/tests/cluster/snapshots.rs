@@ -100,6 +100,8 @@ async fn a_leap_sends_waiting_clients_to_ask_again_and_then_tells_them_what_beca
     let (of_paid, of_lost, receipt) =
         tokio::join!(cluster.submit(0, &paid), cluster.submit(0, &lost), async {
             cluster.wait_for(0, |status| status.pending == 2).await;
+            // One that trails by a single block would find that it expires too far ahead.
+            cluster.wait_for(1, |status| status.serving && status.height >= height).await;
             let receipt = cluster.submit(1, &paid).await;
             cluster.wait_for(1, |status| status.height > 2 * height + 128).await;
             switch.store(false, Relaxed);
