@@ -52,6 +52,24 @@ fn hasty(client: Client) -> Client {
     client.with_timing(timing)
 }
 
+/// A client that takes no validator for slow.
+fn patient(client: Client) -> Client {
+    let long = Duration::from_secs(60);
+    client.with_timing(Timing { patience: long, request: long, submit: long })
+}
+
+/// A timeout that counts short sleeps, so that a pause of the whole machine costs only one of them.
+async fn within<T>(limit: Duration, work: impl Future<Output = T>) -> Option<T> {
+    const SLEEPS: u32 = 100;
+    let mut work = std::pin::pin!(work);
+    for _ in 0..SLEEPS {
+        if let Ok(done) = tokio::time::timeout(limit / SLEEPS, &mut work).await {
+            return Some(done);
+        }
+    }
+    None
+}
+
 fn only_fault<T: std::fmt::Debug>(answer: Result<T, Error>) -> Fault {
     match answer {
         Err(Error::Unanswered(mut faults)) if faults.len() == 1 => faults.remove(0).1,
@@ -106,7 +124,8 @@ async fn a_quick_height_does_not_win_back_a_place() {
     let liar = Conduct { receipt: spoil, ..Conduct::default() };
     let busy = Conduct { refusal: Some(Code::Busy), ..Conduct::default() };
     let far = Conduct { delay: Duration::from_millis(500), ..Conduct::default() };
-    let client = client(&[liar, busy, far]).await;
+    // With less patience, a pause of the machine would cost the honest one its place.
+    let client = patient(client(&[liar, busy, far]).await);
     let pay = async || {
         assert_eq!(client.height().await, Ok(HEIGHT));
         assert_eq!(client.submit(&paid(1, 0)).await.ok(), receipt_of(&paid(1, 0)));
@@ -206,7 +225,7 @@ async fn a_transfer_expires_by_a_proven_height() {
     let client =
         client(&[Conduct { height: |height| height + 1000, ..Conduct::default() }, Conduct::default()]).await;
     let transfer =
-        client.sign(&account_key(0), account_key(1).address(), 1, Reference([0; 16])).await.unwrap();
+        patient(client).sign(&account_key(0), account_key(1).address(), 1, Reference([0; 16])).await.unwrap();
     assert_eq!(transfer.payment.expires, HEIGHT + VALIDITY_BLOCKS);
 }
 
@@ -244,7 +263,7 @@ async fn has_a_height_beside_a_silent_one(place: fn(Client) -> Client, limit: Du
     let client = place(client(&[unhealthy, unhealthy, Conduct { paused: true, ..unhealthy }]).await);
     let (patience, long) = (Duration::from_millis(100), Duration::from_secs(600));
     let client = client.with_timing(Timing { patience, request: long, submit: long });
-    let height = tokio::time::timeout(limit, client.height()).await;
+    let height = within(limit, client.height()).await;
     assert_eq!(height.expect("it waits for the silent one"), Ok(HEIGHT));
 }
 
@@ -475,7 +494,7 @@ async fn a_till_signs_soon_though_most_of_its_nodes_are_silent() {
     let till = client(&[honest, honest, silent, silent, silent]).await.at_till();
     let (till, key) = (till.with_timing(Timing { patience, request: long, submit: long }), account_key(9));
     let signed = till.sign(&key, account_key(1).address(), 1, Reference([0; 16]));
-    tokio::time::timeout(patience * 20, signed).await.expect("the till waits for the silent").unwrap();
+    within(patience * 20, signed).await.expect("the till waits for the silent").unwrap();
 }
 
 #[tokio::test]

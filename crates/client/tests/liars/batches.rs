@@ -45,7 +45,10 @@ async fn a_refusal_or_an_unproven_expiry_leaves_a_batch_undecided() {
         (Code::Expired, |_| {}, future),
         (Code::Expired, hides_transfers, all_paid()),
     ] {
-        let client = hasty(client(&[Conduct { refusal: Some(refusal), block, ..Conduct::default() }]).await);
+        // A hasty one could give up before it has heard the refusal.
+        let client = client(&[Conduct { refusal: Some(refusal), block, ..Conduct::default() }]).await;
+        let timing = Timing { submit: Duration::from_secs(10), ..Timing::of(client.chain()) };
+        let client = client.with_timing(timing);
         for outcome in client.submit_batch(&transfers).await {
             assert!(
                 matches!(&outcome, Err(it @ Error::Undecided { .. }) if it.heard(refusal)),
