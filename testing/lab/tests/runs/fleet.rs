@@ -2,6 +2,7 @@
 
 use std::fs::{self, File};
 use std::io::Write;
+use std::net::TcpStream;
 use std::path::{Path, PathBuf};
 use std::thread::sleep;
 use std::time::Duration;
@@ -125,6 +126,12 @@ fn a_host_comes_back_from_a_power_cut_and_faults_that_never_come_are_missed() {
     assert_eq!(programs_started_by(&second), ["tidewater"; 2]);
     sleep(until(from_seconds(schedule[1].0)));
     drop(victim);
+    // Its validator dies after it, and a power cut leaves none to hold the port.
+    let plan = Plan::open(&dir.join("work1/1-scenario/plan")).unwrap();
+    while plan.ports.iter().any(|&port| TcpStream::connect((format!("{}.4", hosts.net), port)).is_ok()) {
+        assert!(keeper.0.try_wait().unwrap().is_none(), "a validator outlives its host");
+        sleep(Duration::from_millis(20));
+    }
     sleep(until(from_seconds(schedule[2].0)));
     let log = dir.join(format!("work4/1-scenario/record/{}.4-host.ndjson", hosts.net));
     File::options().append(true).open(log).unwrap().write_all(br#"{"type":"torn by the pow"#).unwrap();
@@ -145,8 +152,7 @@ fn a_host_comes_back_from_a_power_cut_and_faults_that_never_come_are_missed() {
         assert!(absent.contains(&format!("{fault}, left no sign on NET.4")), "{absent}");
     }
 
-    let (plan, record) =
-        (Plan::open(&dir.join("work1/1-scenario/plan")).unwrap(), dir.join("work1/1-scenario/record"));
+    let record = dir.join("work1/1-scenario/record");
     let absent =
         || json!(Report::write(&plan, &record).unwrap())["absent"].to_string().replace(&hosts.net, "NET");
     for (number, _) in plan.merchants.iter().enumerate().filter(|(_, merchant)| merchant.host == 2) {
