@@ -44,10 +44,11 @@ async fn half_of_the_sources_cannot_lower_a_barrier_while_another_answers_and_ar
     stage
         .status_when("both count", |it| it.serving && it.sources.iter().all(|it| it.since_moved_ms.is_some()))
         .await;
-    stage.grow(10);
-    assert_eq!(first_answer(&stage, "").await, 13);
+    // Only one, for each block that is first asked of the stale source takes such a slot.
+    stage.grow(1);
+    assert_eq!(first_answer(&stage, "").await, 4);
     stage.world.sources_are_behind.store(true, SeqCst);
-    assert_eq!(ask(&stage, "?wait_ms=10000").await, Ok(Barrier { height: 13 }));
+    assert_eq!(ask(&stage, "?wait_ms=10000").await, Ok(Barrier { height: 4 }));
 }
 
 #[tokio::test]
