@@ -254,6 +254,7 @@ A page called *attacked* tells of an attempt to break a design, and is listed af
 - [The second audit of 0.2.0](second-audit-of-0.2.0.md): 92 held and 11 broke, before epochs
 - [The third audit of 0.2.0](third-audit-of-0.2.0.md): 103 held and 11 broke, before the last mends
 - [The changed tests of 0.2.0, reviewed](changed-tests-of-0.2.0.md): a halt that the judge excuses, and the promises that the list lacks
+- [Tests that raced the clock](racy-tests.md): what starved cores and pauses showed, a fault of the follower, and what is still timed
 - [Fuzzing](fuzzing.md): every decoder
 - [Reviewing the speed work](reviewing-the-speed-work.md): a model review of the shortcuts that right answers rest on, and two forgeries by retired keys
 - [Proving the field code](proving-the-field-code.md): the proof, the fuzzing and the model review of our signature arithmetic
