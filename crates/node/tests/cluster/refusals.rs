@@ -92,8 +92,13 @@ async fn in_a_stall_a_transfer_is_pending() {
     let id = transfer.id(&cluster.test.chain.id());
     let (plain, of_any_age) = (format!("/v1/transfers/{id}"), format!("/v1/transfers/{id}?min_height=0"));
     assert_eq!(cluster.get(0, &of_any_age).await.json::<TransferStatus>(), TransferStatus::Unknown { id });
-    let reply =
-        cluster.send(0, "POST", "/v1/transfers?wait_ms=0", serde_json::to_vec(&transfer).unwrap()).await;
+    let body = serde_json::to_vec(&transfer).unwrap();
+    let sent_at = std::time::Instant::now();
+    let mut reply = cluster.send(0, "POST", "/v1/transfers?wait_ms=0", body.clone()).await;
+    // However short the wait, the validator has 500 ms for its verdict. Only a machine that outlasts them may be `busy`.
+    if reply.0.status() == 429 && sent_at.elapsed().as_millis() >= 500 {
+        reply = cluster.send(0, "POST", "/v1/transfers?wait_ms=10000", body).await;
+    }
     assert_eq!(reply.0.status(), 202);
     assert_eq!(cluster.get(0, &of_any_age).await.json::<TransferStatus>(), TransferStatus::Pending { id });
     cluster.wait_for(0, |status| !status.healthy).await;
