@@ -5,6 +5,7 @@ One validator, a follower and a payer keep the old program across the change. Th
 Today's program is the one named by $TIDEWATER, or else the debug build. Nothing here is timed.
 """
 
+import contextlib
 import itertools
 import json
 import re
@@ -13,6 +14,8 @@ import tempfile
 import threading
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
+from typing import Any
+from urllib.error import HTTPError
 
 from check_fixtures import PROGRAM
 from folders import essence
@@ -102,13 +105,38 @@ def change_committee(box: Sandbox) -> int:
     return boundary
 
 
-def check_old_nodes(boundary: int) -> None:
+def is_unwell(node: int, boundary: int) -> bool:
+    """Also checks the last block that this old node names."""
+    status = get(node, "/v1/status")
+    assert status["height"] <= boundary, f"old node {node} has gone past the boundary, to height {status['height']}"
+    header = fetch(0, f"/v1/blocks/{status['height']}")["proof"]["header"]
+    assert status["slot"] == header["slot"], f"old node {node} ends in a slot that is not the chain's"
+    return not status["healthy"]
+
+
+def last_proven_block(node: int) -> Any:
+    """Its last blocks may be final only through the one with the change, which it cannot read. Those it cannot give."""
+    for height in range(get(node, "/v1/status")["height"], 0, -1):
+        with contextlib.suppress(HTTPError):
+            return get(node, f"/v1/blocks/{height}")
+    raise AssertionError(f"old node {node} gives no block")
+
+
+def check_old_nodes(box: Sandbox, boundary: int) -> None:
+    laggard = box.running[str(LAGGARD)]
+    eventually("the old validator to stop, or to say that it is unwell", lambda: laggard.poll() or is_unwell(LAGGARD, boundary))
+    assert not laggard.poll() or "is not the certified one" in box.log(str(LAGGARD)), "the old validator has stopped for another reason"
+    # At any moment it may fetch a snapshot that names the change, blame its ledger and stop. Alone, it shows what it has.
+    box.stop(str(LAGGARD))
+    box.run(f"nft 'table inet alone {{ chain input {{ type filter hook input priority 0; udp dport {8600 + LAGGARD} drop; }}; }}'")
+    start(box, OLD, LAGGARD)
+    wait_for_height(LAGGARD, 1)
     for node in (LAGGARD, FOLLOWER):
-        eventually(f"old node {node} to say that it is unwell", lambda: not get(node, "/v1/status")["healthy"])  # noqa: B023
-        height = get(node, "/v1/status")["height"]
-        assert height <= boundary, f"old node {node} has gone past the boundary, to height {height}"
-        path = f"/v1/blocks/{height}"
-        assert essence(fetch(node, path)) == essence(fetch(0, path)), f"old node {node} ends on a block that is not the chain's"
+        eventually(f"old node {node} to say that it is unwell", lambda: is_unwell(node, boundary))  # noqa: B023
+        block = last_proven_block(node)
+        path = f"/v1/blocks/{block['proof']['header']['height']}"
+        assert essence(block) == essence(fetch(0, path)), f"old node {node} ends on a block that is not the chain's"
+    box.run("nft delete table inet alone")
 
 
 def check_payments(box: Sandbox, statuses: dict[int, int], boundary: int) -> None:
@@ -144,7 +172,7 @@ def check(box: Sandbox) -> None:
             over.set()
         eventually("a payment in the new epoch", lambda: pay_once(NEW) == 0)
         assert pay_once(OLD) != 0, "the old payer took a receipt that it cannot verify"
-    check_old_nodes(boundary)
+    check_old_nodes(box, boundary)
     box.run(f"{NEW} epochs --api {APIS}")
     check_payments(box, statuses | payers[0].result() | payers[1].result(), boundary)
 
