@@ -1,7 +1,9 @@
 """Teaches schemathesis the API's streams, of one JSON value a line."""
 
 import json
+import time
 
+import requests
 import schemathesis
 
 
@@ -28,3 +30,17 @@ def before_call(_context, case, _kwargs):
         sound["from"] = 1
     for name in sound.keys() & query.keys():
         query[name] = sound[name]
+
+
+@schemathesis.hook
+def after_call(_context, case, response):
+    """After a pause /health rightly answers 503 for a moment. What is judged is its answer to the same request once it is well."""
+    for _ in range(600):
+        if (case.path, response.status_code) != ("/health", 503):
+            return
+        assert response.json()["code"] in ("unavailable", "catching_up"), response.content
+        time.sleep(0.1)
+        with requests.Session() as session:
+            later = type(response).from_requests(session.send(response.request, timeout=60), response.verify)
+        for part in ("status_code", "message", "headers", "content", "content_size", "_deserialized"):
+            setattr(response, part, getattr(later, part))
