@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-"""Runs a real HAProxy with ops/haproxy.cfg before a devnet. Only its addresses and its certificate are changed.
+"""Runs a real HAProxy with ops/haproxy.cfg before a devnet. Only its addresses, its certificate and three periods are changed.
 
 Each test's clients come from addresses of their own, in 127.0.0.0/8.
 """
@@ -24,6 +24,8 @@ CONNECTIONS, NEW_CONNECTIONS, REQUESTS, BLOCK_READERS, EXCERPT_READERS = 128, 50
 ADDRESSES = (f"127.0.1.{host}" for host in range(1, 255))
 # The proxy's own address, by which its connections to the validator are told from the devnet's.
 BEHIND = "127.0.2.1"
+# Unlike /health, which fails for a moment after a pause.
+ALWAYS_SERVED = "/v1/genesis"
 
 
 def has_ipv6():
@@ -52,6 +54,9 @@ def setUpModule():
         "bind [::]:443": f"bind [::1]:{port}" if has_ipv6() else "#",
         "/etc/haproxy/tidewater.pem": str(folder / "tidewater.pem"),
         "127.0.0.1:8700": f"{validator.removeprefix('http://')} source {BEHIND}",
+        # A busy machine takes over ten seconds to reach a limit.
+        "conn_rate(10s),http_req_rate(10s)": "conn_rate(1h),http_req_rate(1h)",
+        "timeout http-request 10s": "timeout http-request 1h",
     }.items():
         assert ours in config, ours
         config = config.replace(ours, here)
@@ -60,7 +65,7 @@ def setUpModule():
     eventually("the proxy", lambda: socket.create_connection(("127.0.0.1", port)).close() is None)
 
 
-def ask(connection, path="/health"):
+def ask(connection, path=ALWAYS_SERVED):
     connection.request("GET", path)
     answer = connection.getresponse()
     answer.body = answer.read()
@@ -91,7 +96,7 @@ class Proxy(unittest.TestCase):
         connection.connect()
         return connection
 
-    def assert_others_are_served(self, path="/health"):
+    def assert_others_are_served(self, path=ALWAYS_SERVED):
         self.assertEqual(ask(self.connect(next(ADDRESSES)), path).status, 200)
 
     def assert_busy(self, answer):
@@ -163,8 +168,7 @@ class Proxy(unittest.TestCase):
             return False
 
         taken = next((count for count in range(10 * NEW_CONNECTIONS) if not is_taken()), None)
-        self.assertIsNotNone(taken)
-        self.assertGreaterEqual(taken, NEW_CONNECTIONS)
+        self.assertEqual(taken, NEW_CONNECTIONS)
         self.assert_others_are_served()
 
     def test_an_address_asks_only_so_often_over_all_its_connections(self):
@@ -179,7 +183,7 @@ class Proxy(unittest.TestCase):
                 break
         self.assertTrue(refusals)
         self.assert_busy(refusals[0])
-        self.assertGreaterEqual(served, REQUESTS)
+        self.assertEqual(served, REQUESTS)
         self.assert_others_are_served()
 
     def test_an_address_reads_only_so_many_blocks_at_once(self):
