@@ -11,7 +11,7 @@ from pathlib import Path
 
 from tidewater import Chain, Client, Key, Order
 
-from scratch_devnet import PROJECT, devnet, get, wait_until_healthy
+from scratch_devnet import PROJECT, devnet, eventually, get, wait_until_healthy
 
 VECTORS = json.loads((PROJECT / "docs/vectors.json").read_text())
 
@@ -69,6 +69,7 @@ class Generated(unittest.TestCase):
         answer = self.call("submit", api=validator, body=self.models.Transfer.from_dict(json.loads(transfer.to_json())))
         self.assertEqual(chain.verify(json.dumps(answer.receipt.to_dict())).transfer, transfer)
         header = answer.receipt.block.header
+        eventually("the follower", lambda: json.loads(get(f"{self.api}/v1/status"))["height"] >= header.height)
         self.assertEqual(self.call("look_up", answer.id, min_height=header.height).status, "final")
         self.assertEqual(self.call("slot", header.slot).status, "final")
         self.assertEqual(self.call("block", header.height).proof.header, header)

@@ -1,7 +1,7 @@
 // One liar beside honest validators. All are scripted, on the chain of the vectors.
 
 import assert from "node:assert/strict";
-import { once } from "node:events";
+import { EventEmitter, once } from "node:events";
 import { test, type TestContext } from "node:test";
 import { setTimeout as sleep } from "node:timers/promises";
 import { Account, Chain, Client, Unanswered, type Options } from "../src/index.js";
@@ -129,36 +129,62 @@ function onSubmit(script: Script): Script {
   return (path) => (isSubmit(path) ? script(path) : honest(path));
 }
 
+/** No test takes so long, so this patience runs out only by `outwait`. */
+const PATIENT = { patienceMs: 600_000 };
+
+/** Stops the client's clock. Gives `outwait`, which moves it on until the patience of every open call has run out. */
+function stopClock(context: TestContext): () => void {
+  const [real, waits] = [setTimeout, [] as (() => void)[]];
+  let now = 0;
+  context.mock.method(performance, "now", () => now);
+  context.mock.method(globalThis, "setTimeout", (...given: Parameters<typeof setTimeout>) => {
+    if (given[1] === PATIENT.patienceMs) waits.push(given[0]);
+    return real(...given);
+  });
+  return () => {
+    now += PATIENT.patienceMs;
+    for (const end of waits.splice(0)) end();
+  };
+}
+
 test("one that sits on a transfer loses its place, though its receipt comes first", async (context) => {
-  const asked: string[] = [];
-  const liar: Script = (path) => (asked.push("liar"), sleep(600).then(() => honest(path)));
-  const other: Script = (path) => (asked.push("other") <= 2 ? paused(path) : honest(path));
-  const merchant = await client(context, [liar, other].map(onSubmit), { patienceMs: 300 });
+  const [asked, outwait, otherAsked] = [[] as string[], stopClock(context), new AbortController()];
+  const liar: Script = async (path) => {
+    if (asked.push("liar") === 1) await (outwait(), once(otherAsked.signal, "abort"));
+    return honest(path);
+  };
+  const other: Script = (path) => (otherAsked.abort(), asked.push("other") <= 2 ? paused(path) : honest(path));
+  const merchant = await client(context, [liar, other].map(onSubmit), PATIENT);
   for (const _ of [1, 2]) assert.deepEqual(await merchant.submit(receipt.transfer), receipt);
-  assert.deepEqual(asked.slice(0, 3), ["liar", "other", "other"]);
+  assert.deepEqual(asked, ["liar", "other", "other"]);
 });
 
 test("and a prompt receipt does not win it back", async (context) => {
-  const [asked, slowAnswered] = [[] as string[], new AbortController()];
+  const [asked, outwait, events] = [[] as string[], stopClock(context), new EventEmitter()];
   const liar: Script = async (path) => {
-    await (asked.push("liar") === 1 ? sleep(1500) : once(slowAnswered.signal, "abort"));
+    if (asked.push("liar") <= 3) await new Promise((answer) => events.emit("liar", answer));
     return honest(path);
   };
-  const other: Script = (path) => (asked.push("other"), slowAnswered.signal.aborted ? honest(path) : paused(path));
-  const merchant = await client(context, [liar, other].map(onSubmit), { patienceMs: 1000 });
+  const other: Script = (path) => (events.emit("other"), asked.push("other") <= 3 ? paused(path) : honest(path));
+  const merchant = await client(context, [liar, other].map(onSubmit), PATIENT);
   const pay = () => merchant.submit(receipt.transfer);
-  await Promise.all([pay().then(() => slowAnswered.abort()), sleep(1200).then(pay)]);
-  asked.length = 1;
+  const [slow, [answerSlow]] = [pay(), await once(events, "liar")];
+  outwait();
+  await once(events, "other");
+  const [prompt, [answerPrompt]] = [pay(), await once(events, "liar")];
+  await (answerSlow(), slow);
+  await (answerPrompt(), prompt);
   await pay();
-  assert.equal(asked[1], "other");
+  assert.deepEqual(asked, ["liar", "other", "liar", "other"]);
 });
 
 test("nor does a quick height", async (context) => {
   let transfers = 0;
-  const liar: Script = (path) => (isSubmit(path) ? (transfers++, paused(path)) : honest(path));
+  const outwait = stopClock(context);
+  const liar: Script = (path) => (isSubmit(path) ? (transfers++, outwait(), paused(path)) : honest(path));
   const busy: Script = async (path) => (isSubmit(path) ? refusal("busy") : honest(path));
   const far: Script = (path) => (path === "/v1/status" ? paused(path) : honest(path));
-  const merchant = await client(context, [liar, busy, far], { patienceMs: 2000 });
+  const merchant = await client(context, [liar, busy, far], PATIENT);
   for (const _ of [1, 2, 3]) {
     assert.equal(await merchant.height(), height);
     assert.deepEqual(await merchant.submit(receipt.transfer), receipt);
