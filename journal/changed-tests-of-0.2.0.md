@@ -433,3 +433,28 @@ These are from reading, and were not run:
 
 - The commit opens that same window to a journal that had been restored and searched before the kill. It used to wait again in step 2.
 - If the old mark can be read but not replaced, a restored journal signs and sends all the same, with no warning after step 1. That mark still vouches for a backup of the first history while the new transfer is on its way.
+
+## The mark comes before its step
+
+A further model, which wrote none of them, read `73c9bb85`, `94f9f503..0b36f71b` and `301c0adf`. It ran a debug build with both changes to `pay` on devnets of one, each case once, and judged by the receiver's balance.
+
+**Both changes mend what they claim.** The three steps above now pay once, with the kill before the mark, after it or after the step, and with or without `--restored yes`.
+So does a rerun after a kill at each of a new payout's 40 syncs, 6 links and 4 renames. A read-only or full state folder warns, or stops the payout until it is mended. None was stranded.
+
+**These paid twice, with status 0.** They have no test, and the mends were not tried.
+
+| steps | paid | mend |
+|---|---|---|
+| A kill at the second rename leaves step 0 without its copy. The journal is copied and lost. A rerun pays with a new salt. The copy is put back | Each line with no reference, even with `--restored yes`. By reading, at any later time | Refuse a step 0 that differs from its copy, or write the copy first |
+| Two batches are signed and never arrive. The journal is copied, and goes back to step 0. Reruns pay the batches a minute apart. The copy is put back **over** the folder, with `cp -a b/. j/` | 8,193 for 4,097 lines. Into an empty folder, once | Let each step's checksum cover the step before it |
+| A whole journal is copied, and its transfers expire. A run that cannot see the mark signs again, and its transfers are held up. The copy is put back and pays, and they arrive | With another home, with none, **with the same home and the journal moved for that run, and with a state folder of mode 000** | Name the mark by the salt and not the path. Do not take a refused `exists()` for no mark |
+
+The row's "another home, or none" is true, and `--restored yes` paid once with another home. Such a run cannot retire the mark, so the sure mend is to wait after every kill. But the row omits the cases in bold, which can be mended.
+
+| changed test, only read | verdict |
+|---|---|
+| `in_a_stall_a_transfer_is_pending` | The old one was wrong: it raced the documented six slots, and the 500 ms for a verdict. The new one is stricter in an old stall, **but not as strict in all.** We found no Rust test left in which a validator's plain look-up says `pending` or `unknown`. And a `wait_ms=0` that always ended in `busy` after 500 ms would pass |
+| `payouts_a_watch_and_followers_…` | The old one was wrong, for nothing promises that a follower knows of a change when `enact` ends. As strict: no assertion has changed |
+
+The traces of seeds 750945 and 2734100 bear out [their explanation](seeds-of-0.2.0.md). Validator 3 passes its fence at slot 81 or 53, votes there, and gives its first word at 85 or 57. The honest witnesses have 58% and 52%.
+In the first, the Byzantine word comes a slot late, and never for 84. In the second it reaches the leader in time but yields no aggregate, and validator 1 gets it late, and never for 56. Only the first has a test.
