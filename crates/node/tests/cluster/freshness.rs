@@ -2,7 +2,7 @@
 
 use std::sync::atomic::Ordering::SeqCst;
 
-use tidewater_api::{Account, Barrier, Code};
+use tidewater_api::{Account, Barrier, Code, TransferStatus};
 use tidewater_chain::testing::account_key;
 use tidewater_validator::Event;
 
@@ -52,6 +52,7 @@ async fn a_validator_that_has_long_been_cut_off_gives_an_old_balance_only_if_ask
     }
     is_cut_off.store(false, SeqCst);
     assert_eq!(get_patiently(&cluster, 0, &paths[0]).await.0.status(), 200);
+    assert!(matches!(get_patiently(&cluster, 0, &paths[1]).await.json(), TransferStatus::Unknown { .. }));
 }
 
 #[tokio::test]
