@@ -66,6 +66,14 @@ One case was left. If the mark could not be replaced, `pay` stopped only when th
 So any mark that stays now stops the run before its step is written. `a_restored_journal_signs_nothing_while_its_old_mark_cannot_be_replaced` failed before that, and also holds the order of mark and step.
 A run that cannot see the mark at all, under another home, is like a home that went back, and is listed with that limit.
 
+The next reader [paid twice in three more ways](changed-tests-of-0.2.0.md). Each time, something stood for the journal's identity that was not it.
+
+| how | the mend |
+|---|---|
+| A backup copied over a later history mixed the two | Each step's checksum covers the one before, in place of the salt. That is format 2; no release wrote format 1 |
+| The journal was moved for one run, or the state folder could not be entered, so an old mark stayed | The mark is named by the salt. It holds the folder, so that a copy still waits. A note that cannot be written stops the run, unless it is known to be absent |
+| A journal was lost before its step 0 was copied, a new one paid, and the old one came back | A journal whose salt is not its copy's signs nothing. To write the copy first would have made a plain kill look like a lost journal |
+
 ## What is open
 
 - Power cuts are reasoned about, and were not tested.

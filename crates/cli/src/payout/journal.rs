@@ -2,6 +2,7 @@
 //!
 //! A journal is a folder of numbered steps. Each is a file that appears whole or not at all, is on the disk before anything
 //! that it tells of is sent, and is never changed. So there is no torn end to repair, and any damage is an error.
+//! Each checksum covers the one before, so steps from before and after a restore cannot be mixed.
 //!
 //! The user's state folder has a copy of step 0, and names the last step that signed anything. Only that tells a journal which
 //! has lost every step from a new one, and one which has lost its last steps from a whole one.
@@ -17,11 +18,9 @@ use tidewater_chain::{Address, Chain, Hash, Height, Payment, Receipt, Reference}
 use crate::files;
 use crate::table::{Row, reference_cell};
 
-const FORMAT: u16 = 1;
+const FORMAT: u16 = 2;
 /// A copy of the rows, for a user whose file has since been sorted, edited or lost.
 const ROWS_NAME: &str = "begun-with.csv";
-/// In the spare folder: the number and checksum of the step after which nothing new has been sent.
-const MARK_NAME: &str = "last-signed";
 
 /// Where one row stands. It is signed again only after it is `Expired`, so at most one of its transfers can ever take effect.
 #[derive(Debug, Clone, Copy, PartialEq, BorshSerialize, BorshDeserialize)]
@@ -81,6 +80,11 @@ impl Plan {
         ]);
         Some(crate::checked::state_folder()?.join("payouts").join(name.to_string()))
     }
+
+    /// Where its mark is, even if the journal is moved: the step after which nothing new has been sent, and in which folder.
+    fn mark_path(&self) -> Option<PathBuf> {
+        Some(crate::checked::state_folder()?.join("last-signed").join(self.salt.to_string()))
+    }
 }
 
 pub(super) struct Journal {
@@ -90,6 +94,8 @@ pub(super) struct Journal {
     states: Vec<State>,
     /// How many steps are on the disk.
     steps: u32,
+    /// That of the last of them.
+    checksum: Hash,
     _lock: Option<File>,
 }
 
@@ -149,14 +155,15 @@ impl Journal {
             plan,
             states: vec![State::Unsigned; rows],
             steps: 0,
+            checksum: Hash::ZERO,
             _lock: None,
         };
         let Some(last) = last_step(folder).with_context(|| format!("cannot read {}", folder.display()))?
         else {
             return Ok(journal);
         };
-        let (found, given, name) = (journal.read_step::<Plan>(0)?, &journal.plan, folder.display());
-        ensure!(found.format == FORMAT, "{name} was written by a later version of this program; use that");
+        let (found, given, name) = (journal.read_step::<Plan>()?, &journal.plan, folder.display());
+        ensure!(found.format == FORMAT, "{name} was written by another version of this program; use that");
         ensure!(
             found.chain_id == given.chain_id,
             "{name} is of another chain, {}; use its genesis",
@@ -174,10 +181,11 @@ impl Journal {
             folder.join(ROWS_NAME).display()
         );
         journal.plan = found;
-        for step in 1..=last {
-            journal.apply(&journal.read_step::<Vec<(u32, State)>>(step)?)?;
+        while journal.steps <= last {
+            let changes: Vec<(u32, State)> = journal.read_step()?;
+            journal.apply(&changes)?;
         }
-        Ok(Self { steps: last + 1, ..journal })
+        Ok(journal)
     }
 
     pub(super) fn states(&self) -> &[State] {
@@ -191,11 +199,20 @@ impl Journal {
     /// Whether the mark in the state folder shows that this journal tells of every transfer that was sent under it.
     pub(super) fn is_known_whole(&self) -> bool {
         let matches = || {
-            let mark = fs::read(self.mark_path()?).ok()?;
-            let (step, checksum): (u32, Hash) = borsh::from_slice(&mark).ok()?;
-            Some(fs::read(step_path(&self.folder, step)).ok()?.starts_with(&checksum.0))
+            let mark = fs::read(self.plan.mark_path()?).ok()?;
+            let (place, step, checksum): (Hash, u32, Hash) = borsh::from_slice(&mark).ok()?;
+            Some(
+                place == self.place()
+                    && fs::read(step_path(&self.folder, step)).ok()?.starts_with(&checksum.0),
+            )
         };
         matches().unwrap_or(false)
+    }
+
+    /// Whether another journal has begun these same rows in this folder. A search would miss the references that it gave them.
+    pub(super) fn is_superseded(&self) -> Result<bool> {
+        let Some(spare) = Self::remains(&self.folder, &self.plan) else { return Ok(false) };
+        Ok(Self::read(&spare, self.plan.clone(), 0)?.plan.salt != self.plan.salt)
     }
 
     /// The lowest block that could hold a transfer which was signed after the last step that is here.
@@ -247,26 +264,18 @@ impl Journal {
     pub(super) fn sign(&mut self, places: &[usize], expires: Height) -> Result<()> {
         let is_free = |&place: &usize| matches!(self.states[place], State::Unsigned | State::Expired(_));
         assert!(places.iter().all(is_free), "a row that may be paid is never signed again");
-        let mut noted = Ok(());
         if !self.has_begun() {
-            noted = self.mark(&self.plan);
+            self.mark(&self.plan)?;
             self.write_step(&self.plan.clone())?;
         }
-        let step = self.steps;
+        let (step, mut failure) = (self.steps, None);
         if step == 1 {
-            noted = noted.and(self.keep_spare(&step_name(0), &fs::read(step_path(&self.folder, 0))?));
+            let spare = self.plan.spare_folder(&self.folder).map(|it| step_path(&it, 0));
+            failure = keep_note(spare, &fs::read(step_path(&self.folder, 0))?)?;
         }
         let changes = Vec::from_iter(places.iter().map(|&place| (place as u32, State::Signed(expires))));
         // The mark comes first, so that no copy of the journal has a signing step beyond it.
-        if let Err(error) = self.mark(&changes) {
-            // Any earlier mark would vouch for a backup that lacks this step.
-            if let Some(path) = self.mark_path().filter(|it| it.exists()) {
-                bail!("cannot replace {}: {error}; make its folder writable", path.display());
-            }
-            noted = Err(error);
-        }
-        // A home that cannot be written at all, such as a service's, stops no payout.
-        if let (1, Err(error)) = (step, noted) {
+        if let (1, Some(error)) = (step, self.mark(&changes)?.or(failure)) {
             crate::output::note(&format!(
                 "warning: cannot note this payout outside its journal ({error}), so the loss of the whole journal would \
                  go unnoticed; set XDG_STATE_HOME to a folder that can be written"
@@ -317,42 +326,44 @@ impl Journal {
         Ok(())
     }
 
-    fn mark_path(&self) -> Option<PathBuf> {
-        Some(self.plan.spare_folder(&self.folder)?.join(MARK_NAME))
+    /// Tells this journal's folder from a copy's.
+    fn place(&self) -> Hash {
+        Hash::of(&[self.plan.spare_folder(&self.folder).unwrap_or_default().as_os_str().as_encoded_bytes()])
     }
 
-    /// Names the step that is about to be written.
-    fn mark(&self, value: &impl BorshSerialize) -> Result<()> {
-        self.keep_spare(MARK_NAME, &encode(&(self.steps, self.checksum(self.steps, &encode(value)))))
+    /// Names the step that is about to be written. See [`keep_note`].
+    fn mark(&self, value: &impl BorshSerialize) -> Result<Option<io::Error>> {
+        keep_note(
+            self.plan.mark_path(),
+            &encode(&(self.place(), self.steps, self.next_checksum(&encode(value)))),
+        )
     }
 
-    fn keep_spare(&self, name: &str, bytes: &[u8]) -> Result<()> {
-        let spare = self.plan.spare_folder(&self.folder).context("there is no home folder")?;
-        fs::create_dir_all(&spare)?;
-        files::replace(&spare.join(name), bytes)?;
-        Ok(files::sync(&spare)?)
-    }
-
-    fn checksum(&self, step: u32, body: &[u8]) -> Hash {
-        let salt = if step == 0 { Hash::ZERO } else { self.plan.salt };
-        Hash::of(&[&salt.0, &step.to_le_bytes(), body])
+    fn next_checksum(&self, body: &[u8]) -> Hash {
+        Hash::of(&[&self.checksum.0, &self.steps.to_le_bytes(), body])
     }
 
     /// It fails if the step exists. So where locks do not work, as on some network disks, a second run stops before it sends.
     fn write_step(&mut self, value: &impl BorshSerialize) -> Result<()> {
         let (path, body) = (step_path(&self.folder, self.steps), encode(value));
-        let bytes = [&self.checksum(self.steps, &body).0[..], &body].concat();
-        tidewater_node::files::create(&path, &bytes, 0o666)
+        let checksum = self.next_checksum(&body);
+        tidewater_node::files::create(&path, &[&checksum.0[..], &body].concat(), 0o666)
             .with_context(|| format!("cannot write {}", path.display()))?;
-        self.steps += 1;
+        (self.steps, self.checksum) = (self.steps + 1, checksum);
         Ok(())
     }
 
-    fn read_step<T: BorshDeserialize>(&self, step: u32) -> Result<T> {
-        let path = step_path(&self.folder, step);
-        let read = || match fs::read(&path)?.split_first_chunk() {
-            Some((sum, body)) if *sum == self.checksum(step, body).0 => Ok(borsh::from_slice(body)?),
-            _ => bail!("it is damaged"),
+    /// Reads the next one.
+    fn read_step<T: BorshDeserialize>(&mut self) -> Result<T> {
+        let path = step_path(&self.folder, self.steps);
+        let mut read = || match fs::read(&path)?.split_first_chunk() {
+            Some((sum, body)) if *sum == self.next_checksum(body).0 => {
+                (self.steps, self.checksum) = (self.steps + 1, Hash(*sum));
+                Ok(borsh::from_slice(body)?)
+            }
+            _ => bail!(
+                "it is damaged, or a backup was copied over the journal instead of into an empty folder"
+            ),
         };
         read().with_context(|| {
             format!(
@@ -364,12 +375,31 @@ impl Journal {
     }
 }
 
-fn step_path(folder: &Path, step: u32) -> PathBuf {
-    folder.join(step_name(step))
+/// Writes a file of the state folder. A home that cannot be written, such as a service's, stops no payout, so a failure is given
+/// as a value. But it is an error if an earlier file may be left, which would vouch for a backup.
+fn keep_note(path: Option<PathBuf>, bytes: &[u8]) -> Result<Option<io::Error>> {
+    let Some(path) = path else { return Ok(Some(io::Error::other("there is no home folder"))) };
+    let folder = files::folder_of(&path);
+    let write = || {
+        fs::create_dir_all(folder)?;
+        files::replace(&path, bytes)?;
+        files::sync(folder)
+    };
+    match write() {
+        Err(error) if !path.metadata().is_err_and(|it| is_absent(&it)) => bail!(
+            "cannot write {}: {error}; mend that, or for a payout that has not begun, set XDG_STATE_HOME to another folder",
+            path.display()
+        ),
+        written => Ok(written.err()),
+    }
 }
 
-fn step_name(step: u32) -> String {
-    format!("{step:06}.step")
+fn is_absent(error: &io::Error) -> bool {
+    matches!(error.kind(), io::ErrorKind::NotFound | io::ErrorKind::NotADirectory)
+}
+
+fn step_path(folder: &Path, step: u32) -> PathBuf {
+    folder.join(format!("{step:06}.step"))
 }
 
 /// Where the receipts of `step` are, within the journal.
@@ -386,9 +416,7 @@ fn last_step(folder: &Path) -> io::Result<Option<u32>> {
                 entry?.file_name().to_str().and_then(|it| it.strip_suffix(suffix)?.parse::<u32>().ok());
             Ok(highest.max(number))
         }),
-        Err(error) if matches!(error.kind(), io::ErrorKind::NotFound | io::ErrorKind::NotADirectory) => {
-            Ok(None)
-        }
+        Err(error) if is_absent(&error) => Ok(None),
         Err(error) => Err(error),
     };
     let vouched = highest(&folder.join("receipts"), ".jsonl")?.map(|step| step.saturating_sub(1));
@@ -420,4 +448,21 @@ fn a_step_that_is_cut_off_or_changed_anywhere_is_refused() {
         fs::write(&path, whole).unwrap();
     }
     assert_eq!(read().unwrap(), [State::Signed(150), State::Expired(150)]);
+}
+
+#[test]
+fn steps_from_before_and_after_a_restore_are_not_read_as_one_journal() {
+    let folder = tempfile::tempdir().unwrap();
+    let (plan, first) = (Plan::new(Hash::ZERO, Address([1; 32]), &[]), step_path(folder.path(), 1));
+    let read = || Journal::read(folder.path(), plan.clone(), 2);
+    read().unwrap().write_step(&plan).unwrap();
+    read().unwrap().record(vec![(0, State::Signed(150))]).unwrap();
+    let backup = fs::read(&first).unwrap();
+    fs::remove_file(&first).unwrap();
+    for (place, expires) in [(0, 500), (1, 900)] {
+        read().unwrap().record(vec![(place, State::Signed(expires))]).unwrap();
+    }
+    assert_eq!(read().unwrap().states, [State::Signed(500), State::Signed(900)]);
+    fs::write(&first, backup).unwrap();
+    assert!(read().is_err());
 }

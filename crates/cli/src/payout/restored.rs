@@ -45,6 +45,11 @@ impl Run {
         if !self.is_searched.get() && !places.is_empty() {
             let mut search = {
                 let journal = self.journal.borrow();
+                ensure!(
+                    !journal.is_superseded()?,
+                    "another journal has begun these same lines under this name, and may have paid them. Put that one back, \
+                     or add `--restored no` if they are to be paid once more"
+                );
                 let entry = |place| (terms(&journal.payment(place, &self.rows[place], 0)), place);
                 let wanted = places.into_iter().map(entry).collect();
                 Search { run: self, wanted, next: journal.first_unknown_height(self.client.chain()) }

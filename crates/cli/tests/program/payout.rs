@@ -219,18 +219,19 @@ fn a_restored_journal_signs_nothing_while_its_old_mark_cannot_be_replaced() {
     let step = folder.path("j/000001.step");
     fs::rename(&step, folder.path("backup")).unwrap();
 
-    let spare = fs::read_dir(folder.path("home/.local/state/tidewater/payouts")).unwrap().next();
-    let spare = spare.unwrap().unwrap().path();
-    let set_mode = |mode| fs::set_permissions(&spare, fs::Permissions::from_mode(mode)).unwrap();
-    set_mode(0o555);
-    // The flag spares the test a search that would find nothing.
-    let status = pay(&format!("{api} --restored no")).0.wait().unwrap();
-    set_mode(0o755);
-    assert_eq!(status.code(), Some(3), "{}", folder.read("log"));
-    assert!(folder.read("log").contains(spare.to_str().unwrap()), "{}", folder.read("log"));
-    // The next run would send a step that was written before its mark.
-    assert!(!step.exists());
-    assert_eq!(balance(&folder, shop, &api), 0);
+    let marks = folder.path("home/.local/state/tidewater/last-signed");
+    let set_mode = |mode| fs::set_permissions(&marks, fs::Permissions::from_mode(mode)).unwrap();
+    for mode in [0o555, 0] {
+        set_mode(mode);
+        // The flag spares the test a search that would find nothing.
+        let status = pay(&format!("{api} --restored no")).0.wait().unwrap();
+        set_mode(0o755);
+        assert_eq!(status.code(), Some(3), "{}", folder.read("log"));
+        assert!(folder.read("log").contains(marks.to_str().unwrap()), "{}", folder.read("log"));
+        // The next run would send a step that was written before its mark.
+        assert!(!step.exists());
+        assert_eq!(balance(&folder, shop, &api), 0);
+    }
 
     fs::rename(folder.path("backup"), &step).unwrap();
     assert!(pay(&api).0.wait().unwrap().success(), "{}", folder.read("log"));
@@ -278,6 +279,35 @@ fn a_journal_that_has_lost_every_step_pays_no_line_again() {
     assert_eq!(lost.folder.read("journal/results.csv").matches(",paid,").count(), 2);
     lost.remove("journal");
     assert_eq!(lost.pay("journal --restored no"), (0, 4));
+}
+
+#[test]
+fn a_journal_that_another_of_its_name_has_replaced_pays_nothing() {
+    let lost = LostJournal::new();
+    assert_eq!(lost.pay("journal --restored yes"), (0, 2));
+    let first = lost.folder.path("journal/000000.step");
+    let backup = fs::read(&first).unwrap();
+    lost.remove("journal");
+    assert_eq!(lost.pay("journal --restored no"), (0, 4));
+    lost.remove("journal");
+    fs::create_dir(lost.folder.path("journal")).unwrap();
+    fs::write(&first, backup).unwrap();
+    assert_eq!(lost.pay("journal --restored yes"), (3, 4));
+}
+
+#[test]
+fn a_journal_that_signs_under_another_name_leaves_no_old_mark() {
+    let lost = LostJournal::new();
+    assert_eq!(lost.pay("journal --restored yes"), (0, 2));
+    let marks = || {
+        let files = fs::read_dir(lost.folder.path("home/.local/state/tidewater/last-signed")).unwrap();
+        Vec::from_iter(files.map(|it| fs::read(it.unwrap().path()).unwrap()))
+    };
+    let old = marks().remove(0);
+    fs::create_dir(lost.folder.path("moved")).unwrap();
+    fs::rename(lost.folder.path("journal/000000.step"), lost.folder.path("moved/000000.step")).unwrap();
+    assert_eq!(lost.pay("moved --restored no").0, 0);
+    assert!(!marks().contains(&old));
 }
 
 /// A limit: every file and every block is as it would be for a second payout that is meant, from a new machine.
