@@ -22,6 +22,7 @@ fn change_with_kills(victims: Range<u16>) {
     eventually("the change is final", || chain.status(0)["boundary_height"].is_u64());
     restart(&mut chain);
     assert!(enact.0.wait().unwrap().success(), "{}", chain.folder.read("enact.log"));
+    eventually("both listen again", || (0..2).all(|id| chain.height(id).is_some()));
     let boundary = chain.enact();
     chain.init(2..3);
     chain.start(2..3);
