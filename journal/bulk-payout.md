@@ -76,6 +76,8 @@ The next reader [paid twice in three more ways](changed-tests-of-0.2.0.md). Each
 
 ## What is open
 
+- With those mends, 79 of that reader's 81 cases pay once. The other two pay twice: a run under another home, or none, signs a transfer that is held up, and a backup is then run under the first home.
+  To wait in every resumed run would end that, and the mark with it. It would cost 100 s after every kill, and was not built.
 - Power cuts are reasoned about, and were not tested.
 - The search for a restored journal's transfers saves no progress, and without a follower it reads every block of the pause.
 - After a late restart, many expired lines wait for the window's blocks to be read, and each batch reads them for itself.
