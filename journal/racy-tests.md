@@ -18,3 +18,28 @@ Two tests ran into their 120 s in 7 of 7 starved runs, though the one that was t
 | the node's `a_crowd_that_downloads_...` and `a_crowd_from_one_address_...` | a turn before the server says `busy`, which is after 1 or 3 s |
 | any single request in the node's tests | no pause of 1 s just then, and no sync of 3 s |
 | `a_raised_block_limit_holds_from_the_boundary_on` | a fuller block within 120 s. On the saturated disk none came in 3 of 4 runs, and the cause was not found |
+
+## A second reading
+
+A model that wrote none of these changes read them, up to `d05225b8`. It ran none of the tests, and refused none. **Those marked looser are not as strict as before.**
+
+**The follower's one report at a time is sound.** The turn comes back when the report is handled, refused or dropped. The queue behind the core already held one report and dropped the rest, so mending always relied on the next reader. The index reads again at each new block.
+
+| test | was the old one wrong? | the new one |
+|---|---|---|
+| the node's `crowds.rs`, `refusals.rs` | Yes: `busy` after 500 ms is a right answer | **Looser:** a verdict may take 10 s. A transfer that is shut out still fails, for the copies get no answer in a stall, and so are never closed as hoarders |
+| the node's `harness.rs` | Yes | As strict for ports. **Looser:** `wait_for` passes over a status that is 429 |
+| the node's `finality.rs` | Yes | Stricter, for no barrier can hide a balance that trails. It no longer reads a balance in the plain way |
+| the node's `snapshots.rs` | Yes: `too_early` was right | As strict |
+| the follower's `barriers.rs` | Yes: ten slots of 20 s can outlast 120 s | As strict: a lowered barrier is 3, and 4 is required. That a stale source can cost a slot for each block is the product's doing, and remains |
+| the follower's `retention.rs` | Yes: the second source had 100 ms | The same verdicts. **Looser:** one try had to end within 500 ms, and now within 10 s |
+| the follower's `epochs.rs`; the client's `patient` and `batches.rs` | Yes | The same assertions. The first two no longer use the default patience |
+| the client's `within` | Yes | **Slightly looser:** each of 100 sleeps may overrun, and work that blocks the thread counts as one |
+| the lab's `fleet.rs` | Yes: no process outlives a power cut | The same assertions |
+| `check_upgrade.py` | Yes: the changelog says that 0.1.0 may stop | As strict for today's program. **Looser** for both old nodes: any HTTP error excuses a block, to any depth, where only 503 needed it. Of the last block, only height and slot are then compared |
+| `check_proxy.py` | Yes | Stricter, for both limits must be exact. **Looser:** the periods are checked only as text, and `/health` is no longer fetched through the proxy |
+| `schemathesis_hooks.py` | Yes: 503 is a right answer there | **Looser:** input that made a node unwell for under a minute would pass on that route. Of the 503, only the code is checked |
+| `failover.test.ts` | Yes | Stricter in two tests, which require the whole order of calls. The timer is fired by hand |
+| `test_openapi.py` | Yes | The same assertions. The follower no longer has to wait for `min_height` there |
+| the payout's `a_restored_journal_signs_nothing_...` | No: the mark has moved | Stricter, for it also tries mode 000 |
+| the committee's `faults.rs`, in the later `ecdd9146` | Yes: no port need be open just after a start | As strict |
