@@ -55,6 +55,8 @@ If the mark goes back too, every file and block is as for a second payout that i
 
 ## A line that is still on its way
 
+The mark that this section describes is gone: see [periods](#periods-in-place-of-the-mark).
+
 A review found two more ways to pay twice from a restored journal. Without `--restored yes` nothing waited for what the lost steps had signed, and after a long pause a follower could hide a line.
 To wait in every resumed run would cost 100 s after each kill. So the state folder now also names the last step that signed, by its number and checksum, before anything of that step is sent.
 A journal that has that step is searched as before. Any other, a moved one included, reads every block and waits out the replay window. So does `--restored yes`. The price falls on users with no state folder, after a kill.
@@ -74,11 +76,55 @@ The next reader [paid twice in three more ways](changed-tests-of-0.2.0.md). Each
 | The journal was moved for one run, or the state folder could not be entered, so an old mark stayed | The mark is named by the salt. It holds the folder, so that a copy still waits. A note that cannot be written stops the run, unless it is known to be absent |
 | A journal was lost before its step 0 was copied, a new one paid, and the old one came back | A journal whose salt is not its copy's signs nothing. To write the copy first would have made a plain kill look like a lost journal |
 
+With those mends, 79 of that reader's 81 cases paid once. The other two paid twice: a run under another home, or none, signs a transfer that is held up, and a backup is then run under the first home.
+
+## Periods in place of the mark
+
+The mark had been patched five times. No file can vouch that nothing was signed elsewhere, so it was removed, and with it the trust in a follower's statement. Only the second option was built.
+
+| option | why, or why not |
+|---|---|
+| Every resumed run reads the blocks, and waits out the replay window | It is the old path of a run with no home, which took 108 s after a kill. It still pays twice if two copies of a journal run at once, or one was only paused: both wait, and then each signs its own transfer. It also needs a true height, for nodes that show an old one shorten the wait |
+| **Every last height is on a grid whose period is the replay window** | The blocks that can hold a transfer are then one period, and within it all copies sign the same transfer |
+
+A run signs a row for a period only with proof that no earlier period has paid it: whole blocks, or the expiry of the row's only possible transfer of that period. Suppose two transfers of a row took effect. They are of different periods, for the chain takes one transfer once.
+Then whoever signed the later had proof that the earlier is in no block. The argument uses no tip, clock or file but step 0, and the replay window is fixed in the genesis. `--restored no` puts the user's word in place of one search, and keeps to the grid.
+
+| what could go wrong | what was done |
+|---|---|
+| With one grid for all, a new payout could begin just before a period's end. Worse, two payouts of one line and reference in one period would share a transfer, and both report it paid | Each payout has its own grid. Step 0 holds the first last height, chosen as for any transfer, so a new payout starts as before. That is format 3 |
+| Two grids still agree once in 256 | A receipt from before the payout began is another's. The row waits for the next period. So does one that `--restored no` is to pay once more |
+| A node names too high a height as the payout's start, which would hide blocks from the search | It was a balance's height, on a node's word. Now it is proven |
+| A transfer signed at a period's end expires on its way, and at its start a node that is behind refuses it | Nothing is signed within 8 blocks of either, or an eighth of a short window. The 8 is a guess, and was not tuned |
+| A run outlasts a period | It settles what is under way, and searches like a resumed run. To trust its own memory would spare that, and pay twice beside a copy |
+| With no wait, the results could call a line `unpaid` while a lost step's transfer lives | A resumed run says `undecided` until it has searched to the end of the period. It waits for that only when the balances stop it |
+
+The other known issue was a journal that is lost before its step 0 is copied, and comes back under another name after a successor has paid. It paid twice when we tried it. It is hardly more than a new journal under a new name, which pays the file again by design, for it has signed nothing.
+But its user believes that they are resuming, and the mend is small: step 0 holds the name of its copy, so the successor is seen from any folder.
+
+Four validators and release builds shared ten cores, at a load average of 100 to 200 on 32. Old and new ran alternately, and every balance was right.
+
+| seconds | with the mark | with periods |
+|---|---|---|
+| 10,000 lines | 0.55, 0.43, 0.43, 0.70, 0.43 | 0.41, 0.64, 0.40, 0.39, 0.61 |
+| A million lines, within the first period | 25.6 | 26.3 |
+| The rest of 100,000 lines after a kill | 8.1, 39.5, 9.9 | 9.5, 13.2, 7.6 |
+| The same with no home | 108.4 | 7.2 |
+
+In another trial, 25 copies of one journal of 60,000 lines, each cut off at a random step, ran side by side under three homes, with a window of 24 blocks. They were killed and paused at random, and the validator was killed too.
+Five such payouts each paid 60,000. With the mark, one of two paid 74,952. The scenario `payouts` ran once, unchanged, and broke nothing.
+
+| changed test | why |
+|---|---|
+| `a_restored_journal_waits_unasked_for_…` is now `a_restored_journal_pays_once_with_a_line_…` | It let a new transfer stand for the one that was held back, and asked for the wait. Now the held transfers themselves arrive, and the line must be paid once |
+| `…_while_its_old_mark_cannot_be_replaced` is now `…_while_an_old_copy_of_step_0_cannot_be_replaced` | The same modes and assertions, for the note that is left |
+| `a_journal_that_signs_under_another_name_leaves_no_old_mark` is deleted | It read the mark's files |
+
 ## What is open
 
-- With those mends, 79 of that reader's 81 cases pay once. The other two pay twice: a run under another home, or none, signs a transfer that is held up, and a backup is then run under the first home.
-  To wait in every resumed run would end that, and the mark with it. It would cost 100 s after every kill, and was not built.
-- Power cuts are reasoned about, and were not tested.
-- The search for a restored journal's transfers saves no progress, and without a follower it reads every block of the pause.
+- `unpaid` in a restored journal's results needs a current height. Nodes that all show an old one, with a made-up barrier, could have a line called so while a lost step's transfer lives. `pay` itself would not pay it twice.
+- Power cuts are reasoned about, and were not tested. Nor were two grids that agree by chance, except through `--restored no`.
+- The search saves no progress, and reads every block of the pause. A payout that outlasts its first 150 blocks reads every block of its own run. Neither was timed on full blocks.
+- After the first period a transfer lives for up to a whole window, so on a chain with a long one, a declined line stays undecided for longer.
 - After a late restart, many expired lines wait for the window's blocks to be read, and each batch reads them for itself.
 - TypeScript signs in JavaScript. To sign a transfer and check it for sending took 5.4 to 6.6 ms of processor, with two checks of the signature. One check made that 3.4 to 4.2, and none for its own `Account` 2.1 to 2.3 (three alternating runs of 500, in Node.js). Any other signer is still checked once.

@@ -4,8 +4,7 @@
 //! that it tells of is sent, and is never changed. So there is no torn end to repair, and any damage is an error.
 //! Each checksum covers the one before, so steps from before and after a restore cannot be mixed.
 //!
-//! The user's state folder has a copy of step 0, and names the last step that signed anything. Only that tells a journal which
-//! has lost every step from a new one, and one which has lost its last steps from a whole one.
+//! The user's state folder has a copy of step 0. Only that tells a journal which has lost every step from a new one.
 
 use std::fs::{self, File, TryLockError};
 use std::io::{self, BufWriter, Write};
@@ -18,7 +17,7 @@ use tidewater_chain::{Address, Chain, Hash, Height, Payment, Receipt, Reference}
 use crate::files;
 use crate::table::{Row, reference_cell};
 
-const FORMAT: u16 = 2;
+const FORMAT: u16 = 3;
 /// A copy of the rows, for a user whose file has since been sorted, edited or lost.
 const ROWS_NAME: &str = "begun-with.csv";
 
@@ -28,7 +27,7 @@ pub(super) enum State {
     Unsigned,
     /// A transfer with this last height may have left.
     Signed(Height),
-    /// That transfer is proven never to take effect.
+    /// The row is proven to be unpaid up to that height, and that transfer cannot pay it.
     Expired(Height),
     /// Its receipt is on that line, from 1, of the receipts of that step.
     Paid {
@@ -49,8 +48,12 @@ pub(super) struct Plan {
     rows: Hash,
     /// Random. It gives each row that has no reference one of its own, and tells this journal's steps from another's.
     salt: Hash,
-    /// The chain's height before anything was signed. Equal payments up to there are other payouts'.
+    /// A proven height from before anything was signed. Equal payments up to there are other payouts'.
     begun: Height,
+    /// The last height of the first [period](super::periods).
+    first_expiry: Height,
+    /// What the copy of this step was named when the payout began, which a move of the journal does not change.
+    first_name: Hash,
 }
 
 impl Plan {
@@ -65,26 +68,31 @@ impl Plan {
             rows: rows.iter().fold(Hash::ZERO, add),
             salt: Hash(rand::random()),
             begun: 0,
+            first_expiry: 0,
+            first_name: Hash::ZERO,
         }
     }
 
-    /// Where the copy of this step is kept for the journal in `folder`, if the user has a home.
-    fn spare_folder(&self, folder: &Path) -> Option<PathBuf> {
+    /// The name of the copy of this step for the journal in `folder`.
+    fn spare_name(&self, folder: &Path) -> Option<Hash> {
         // It may be gone, and so may some of the folders above it.
         let path = std::path::absolute(folder).ok()?;
         let resolve = |above: &Path| Some(above.canonicalize().ok()?.join(path.strip_prefix(above).ok()?));
         let path = PathBuf::from_iter(path.ancestors().find_map(resolve)?.components());
-        let name = Hash::of(&[
+        Some(Hash::of(&[
             &encode(&(self.chain_id, self.sender, self.rows)),
             path.as_os_str().as_encoded_bytes(),
-        ]);
-        Some(crate::checked::state_folder()?.join("payouts").join(name.to_string()))
+        ]))
     }
+}
 
-    /// Where its mark is, even if the journal is moved: the step after which nothing new has been sent, and in which folder.
-    fn mark_path(&self) -> Option<PathBuf> {
-        Some(crate::checked::state_folder()?.join("last-signed").join(self.salt.to_string()))
-    }
+/// Where a copy of step 0 is kept, if the user has a home.
+fn spare_folder(name: Hash) -> Option<PathBuf> {
+    Some(crate::checked::state_folder()?.join("payouts").join(name.to_string()))
+}
+
+fn existing_spare(name: Hash) -> Option<PathBuf> {
+    spare_folder(name).filter(|spare| step_path(spare, 0).exists())
 }
 
 pub(super) struct Journal {
@@ -102,7 +110,7 @@ pub(super) struct Journal {
 impl Journal {
     /// The folder with the copy of step 0, if this same payout has ever begun under `folder`.
     pub(super) fn remains(folder: &Path, plan: &Plan) -> Option<PathBuf> {
-        plan.spare_folder(folder).filter(|spare| step_path(spare, 0).exists())
+        plan.spare_name(folder).and_then(existing_spare)
     }
 
     /// Whether anything may have been sent under the journal in `folder`.
@@ -196,41 +204,40 @@ impl Journal {
         self.steps > 0
     }
 
-    /// Whether the mark in the state folder shows that this journal tells of every transfer that was sent under it.
-    pub(super) fn is_known_whole(&self) -> bool {
-        let matches = || {
-            let mark = fs::read(self.plan.mark_path()?).ok()?;
-            let (place, step, checksum): (Hash, u32, Hash) = borsh::from_slice(&mark).ok()?;
-            Some(
-                place == self.place()
-                    && fs::read(step_path(&self.folder, step)).ok()?.starts_with(&checksum.0),
-            )
-        };
-        matches().unwrap_or(false)
-    }
-
-    /// Whether another journal has begun these same rows in this folder. A search would miss the references that it gave them.
+    /// Whether another journal has begun these same rows in this folder, or in the one where this began. A search would miss the
+    /// references that it gave them.
     pub(super) fn is_superseded(&self) -> Result<bool> {
-        let Some(spare) = Self::remains(&self.folder, &self.plan) else { return Ok(false) };
-        Ok(Self::read(&spare, self.plan.clone(), 0)?.plan.salt != self.plan.salt)
+        let spares = [Self::remains(&self.folder, &self.plan), existing_spare(self.plan.first_name)];
+        for spare in spares.into_iter().flatten() {
+            if Self::read(&spare, self.plan.clone(), 0)?.plan.salt != self.plan.salt {
+                return Ok(true);
+            }
+        }
+        Ok(false)
     }
 
-    /// The lowest block that could hold a transfer which was signed after the last step that is here.
-    pub(super) fn first_unknown_height(&self, chain: &Chain) -> Height {
+    pub(super) fn begun(&self) -> Height {
+        self.plan.begun
+    }
+
+    pub(super) fn first_expiry(&self) -> Height {
+        self.plan.first_expiry
+    }
+
+    /// The height up to which the runs that wrote these steps had searched the chain, for every row that is not paid.
+    pub(super) fn searched(&self, chain: &Chain) -> Height {
         let expiry = |state: &State| match *state {
             State::Unsigned => 0,
             State::Signed(expires) | State::Expired(expires) | State::Paid { expires, .. } => expires,
         };
         let latest = self.states.iter().map(expiry).max().unwrap_or_default();
-        chain.first_height_for(latest).max(self.plan.begun.saturating_add(1))
+        (chain.first_height_for(latest) - 1).max(self.plan.begun)
     }
 
-    /// Makes a new journal ready for its first step, while the chain is at `height`.
-    pub(super) fn prepare(&mut self, rows: &[Row], height: Height) -> Result<()> {
-        if self.has_begun() {
-            return Ok(());
-        }
-        self.plan.begun = height;
+    /// Makes a new journal ready for its first step.
+    pub(super) fn prepare(&mut self, rows: &[Row], begun: Height, first_expiry: Height) -> Result<()> {
+        let first_name = self.plan.spare_name(&self.folder).unwrap_or(Hash::ZERO);
+        self.plan = Plan { begun, first_expiry, first_name, ..self.plan };
         let path = self.folder.join(ROWS_NAME);
         let write = || -> Result<()> {
             let mut table = csv::Writer::from_path(&path)?;
@@ -265,23 +272,41 @@ impl Journal {
         let is_free = |&place: &usize| matches!(self.states[place], State::Unsigned | State::Expired(_));
         assert!(places.iter().all(is_free), "a row that may be paid is never signed again");
         if !self.has_begun() {
-            self.mark(&self.plan)?;
             self.write_step(&self.plan.clone())?;
         }
-        let (step, mut failure) = (self.steps, None);
-        if step == 1 {
-            let spare = self.plan.spare_folder(&self.folder).map(|it| step_path(&it, 0));
-            failure = keep_note(spare, &fs::read(step_path(&self.folder, 0))?)?;
+        if self.steps == 1 {
+            self.copy_plan()?;
         }
-        let changes = Vec::from_iter(places.iter().map(|&place| (place as u32, State::Signed(expires))));
-        // The mark comes first, so that no copy of the journal has a signing step beyond it.
-        if let (1, Some(error)) = (step, self.mark(&changes)?.or(failure)) {
-            crate::output::note(&format!(
-                "warning: cannot note this payout outside its journal ({error}), so the loss of the whole journal would \
-                 go unnoticed; set XDG_STATE_HOME to a folder that can be written"
-            ));
-        }
-        self.record(changes)
+        self.record(places.iter().map(|&place| (place as u32, State::Signed(expires))).collect())
+    }
+
+    /// Copies step 0 to the state folder. A home that cannot be written, such as a service's, stops no payout. But it is an error
+    /// if an earlier journal's copy may be left, for a search by that salt would miss this one's transfers.
+    fn copy_plan(&self) -> Result<()> {
+        let bytes = fs::read(step_path(&self.folder, 0))?;
+        let failure = match self.plan.spare_name(&self.folder).and_then(spare_folder) {
+            None => io::Error::other("there is no home folder"),
+            Some(folder) => {
+                let path = step_path(&folder, 0);
+                let write = || {
+                    fs::create_dir_all(&folder)?;
+                    files::replace(&path, &bytes)?;
+                    files::sync(&folder)
+                };
+                let Err(error) = write() else { return Ok(()) };
+                ensure!(
+                    path.metadata().is_err_and(|it| is_absent(&it)),
+                    "cannot write {}: {error}; mend that, or set XDG_STATE_HOME to another folder",
+                    path.display()
+                );
+                error
+            }
+        };
+        crate::output::note(&format!(
+            "warning: cannot note this payout outside its journal ({failure}), so the loss of the whole journal would \
+             go unnoticed; set XDG_STATE_HOME to a folder that can be written"
+        ));
+        Ok(())
     }
 
     /// Notes proven outcomes, and saves the receipts.
@@ -326,19 +351,6 @@ impl Journal {
         Ok(())
     }
 
-    /// Tells this journal's folder from a copy's.
-    fn place(&self) -> Hash {
-        Hash::of(&[self.plan.spare_folder(&self.folder).unwrap_or_default().as_os_str().as_encoded_bytes()])
-    }
-
-    /// Names the step that is about to be written. See [`keep_note`].
-    fn mark(&self, value: &impl BorshSerialize) -> Result<Option<io::Error>> {
-        keep_note(
-            self.plan.mark_path(),
-            &encode(&(self.place(), self.steps, self.next_checksum(&encode(value)))),
-        )
-    }
-
     fn next_checksum(&self, body: &[u8]) -> Hash {
         Hash::of(&[&self.checksum.0, &self.steps.to_le_bytes(), body])
     }
@@ -372,25 +384,6 @@ impl Journal {
                 path.display()
             )
         })
-    }
-}
-
-/// Writes a file of the state folder. A home that cannot be written, such as a service's, stops no payout, so a failure is given
-/// as a value. But it is an error if an earlier file may be left, which would vouch for a backup.
-fn keep_note(path: Option<PathBuf>, bytes: &[u8]) -> Result<Option<io::Error>> {
-    let Some(path) = path else { return Ok(Some(io::Error::other("there is no home folder"))) };
-    let folder = files::folder_of(&path);
-    let write = || {
-        fs::create_dir_all(folder)?;
-        files::replace(&path, bytes)?;
-        files::sync(folder)
-    };
-    match write() {
-        Err(error) if !path.metadata().is_err_and(|it| is_absent(&it)) => bail!(
-            "cannot write {}: {error}; mend that, or for a payout that has not begun, set XDG_STATE_HOME to another folder",
-            path.display()
-        ),
-        written => Ok(written.err()),
     }
 }
 

@@ -2,12 +2,14 @@
 
 mod checks;
 mod journal;
+mod periods;
 mod restored;
 mod results;
 
 use std::cell::{Cell, RefCell};
 use std::collections::HashMap;
 use std::path::PathBuf;
+use std::time::Duration;
 
 use anyhow::{Context, Result, anyhow, ensure};
 use futures_util::{StreamExt, stream};
@@ -22,7 +24,7 @@ use self::journal::{Journal, Plan, State};
 use self::restored::Restored;
 use crate::connection::Connection;
 use crate::failure::Failure;
-use crate::output::{Output, progress};
+use crate::output::{Output, note, progress};
 use crate::signals::interruption;
 use crate::table::{self, Row};
 use crate::{block_on, keys};
@@ -74,7 +76,10 @@ impl Payout {
     async fn pay(&self, out: Output) -> Result<()> {
         let (key, client) = (keys::account_key(&self.key)?, self.connection.client()?);
         let timing = Timing::of(client.chain());
-        let submit = self.timeout.map_or(timing.submit, |it| std::time::Duration::from_secs(it.into()));
+        // A transfer may live for a whole replay window.
+        let life = client.chain().slot_time() * client.chain().replay_window() as u32;
+        let submit =
+            self.timeout.map_or(timing.submit.max(life * 3 / 2), |it| Duration::from_secs(it.into()));
         let client = client.with_timing(Timing { submit, ..timing });
         let read = || table::read(&self.file, table::Kind::Payments, client.chain().currency());
         let rows = match read() {
@@ -88,8 +93,10 @@ impl Payout {
         let journal = self.open_journal(plan, rows.len())?;
         let bar = progress("Paying", rows.len() as u64);
         let (restored, reasons) = (self.restored, RefCell::default());
-        let is_searched = Cell::new(!journal.has_begun() || restored == Some(Restored::No));
-        let run = Run { client, key, rows, journal: journal.into(), restored, is_searched, reasons, bar };
+        let is_whole = !journal.has_begun() || restored == Some(Restored::No);
+        let (searched, lost_expiry) = (journal.begun().into(), if is_whole { 0 } else { Height::MAX }.into());
+        let run =
+            Run { client, key, rows, journal: journal.into(), restored, searched, lost_expiry, reasons, bar };
         if self.dry_run { self.rehearse(out, &run).await } else { self.finish(out, &run).await }
     }
 
@@ -119,7 +126,7 @@ impl Payout {
     }
 
     async fn rehearse(&self, out: Output, run: &Run) -> Result<()> {
-        run.search_chain().await?;
+        run.catch_up().await?;
         let (paid, undecided, unpaid) =
             (run.places(is_paid).len(), run.places(is_signed).len(), run.places(is_free));
         let (total, account) = (checks::total(run.rows_at(&unpaid)), run.check_funds(&unpaid).await?);
@@ -166,7 +173,7 @@ impl Payout {
         let written = results::write(&path, run);
         let (lines, total) = (run.rows.len(), checks::total(&run.rows));
         let paid = run.places(is_paid).len();
-        let undecided = if run.is_searched.get() { run.places(is_signed).len() } else { lines - paid };
+        let undecided = if run.knows_unpaid() { run.places(is_signed).len() } else { lines - paid };
         ended.and(written).map_err(|error| {
             anyhow!(
                 "{error:#}\nOf {lines} lines, {paid} are paid, {undecided} undecided and {} unpaid. Run the same command \
@@ -203,8 +210,10 @@ struct Run {
     rows: Vec<Row>,
     journal: RefCell<Journal>,
     restored: Option<Restored>,
-    /// Whether the rows that the journal calls unpaid are known to be.
-    is_searched: Cell<bool>,
+    /// The rows that the journal calls unpaid are in no block up to this.
+    searched: Cell<Height>,
+    /// No transfer that lost steps have signed outlives this.
+    lost_expiry: Cell<Height>,
     /// Why nodes declined rows, on their word.
     reasons: RefCell<HashMap<usize, Code>>,
     bar: ProgressBar,
@@ -224,29 +233,47 @@ impl Run {
         checks::check_funds(&self.client, self.key.address(), &self.rows_at(places)).await
     }
 
+    /// Whether nothing can pay the rows that the journal calls unpaid.
+    fn knows_unpaid(&self) -> bool {
+        self.searched.get() >= self.lost_expiry.get()
+    }
+
     async fn pay_all(&self) -> Result<()> {
         // What an earlier run signed comes first, for until it is settled the balance does not tell what can still be paid.
         self.in_batches(&self.places(is_signed), async |batch| self.send(batch).await).await?;
-        self.search_chain().await?;
-        for _ in 0..ROUNDS {
-            let places = self.places(is_free);
-            if places.is_empty() {
+        self.catch_up().await?;
+        let mut setbacks = 0;
+        while let places @ [_, ..] = &self.places(is_free)[..] {
+            ensure!(setbacks < ROUNDS, "transfers keep expiring, as they do on an overloaded chain");
+            match self.check_funds(places).await {
+                // The user may now pay these rows in another way, and needs results that call them unpaid.
+                Err(error) if !self.knows_unpaid() && !error.is::<Error>() => {
+                    note(&format!(
+                        "{error:#}\nWaiting until no transfer for those lines can still be on its way."
+                    ));
+                    self.search_through(self.lost_expiry.get()).await?;
+                    continue;
+                }
+                checked => checked?,
+            };
+            let expires = self.open_period().await?;
+            self.pay_in_period(expires).await?;
+            setbacks += usize::from(self.journal.borrow().states().contains(&State::Expired(expires)));
+        }
+        Ok(())
+    }
+
+    /// Pays as many of the unpaid rows as the period has time for, and at least one batch.
+    async fn pay_in_period(&self, expires: Height) -> Result<()> {
+        let places = self.places(is_free);
+        let sign_and_send = async |batch: &[usize]| {
+            if batch[0] != places[0] && self.periods().expiry_at(self.client.height().await?) > expires {
                 return Ok(());
             }
-            let account = self.check_funds(&places).await?;
-            self.journal.borrow_mut().prepare(&self.rows, account.height)?;
-            let sign_and_send = async |batch: &[usize]| {
-                let expires = self.client.expiry().await?;
-                self.journal.borrow_mut().sign(batch, expires)?;
-                self.send(batch).await
-            };
-            self.in_batches(&places, sign_and_send).await?;
-        }
-        ensure!(
-            self.places(is_free).is_empty(),
-            "transfers keep expiring, as they do on an overloaded chain"
-        );
-        Ok(())
+            self.journal.borrow_mut().sign(batch, expires)?;
+            self.send(batch).await
+        };
+        self.in_batches(&places, sign_and_send).await
     }
 
     /// After a failure no batch is begun, and those under way are seen through.
@@ -277,8 +304,16 @@ impl Run {
         let transfers: Vec<_> =
             payments.into_par_iter().map(|payment| key.sign(&chain_id, payment)).collect();
         let (mut paid, mut expired, mut failure) = (Vec::new(), Vec::<(usize, Height)>::new(), None);
+        // Up to here, an equal transfer is another payout's. The row is then paid once more, in the next period.
+        let others = match self.restored {
+            Some(Restored::No) => self.searched.get(),
+            _ => self.journal.borrow().begun(),
+        };
         for (&place, outcome) in places.iter().zip(self.client.submit_batch(&transfers).await) {
             match outcome {
+                Ok(receipt) if receipt.block.header.height <= others => {
+                    expired.push((place, receipt.transfer.payment.expires));
+                }
                 Ok(receipt) => paid.push((place, receipt)),
                 Err(Error::Expired(height)) => expired.push((place, height)),
                 Err(error) => {

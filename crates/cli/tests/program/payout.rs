@@ -7,11 +7,15 @@ use std::os::unix::fs::PermissionsExt;
 use std::process::Stdio;
 use std::sync::mpsc;
 use std::thread;
+use std::time::Duration;
 
+use rustix::process::Signal;
 use rustix::thread::{CapabilitySet, remove_capability_from_bounding_set};
+use tidewater_chain::Transfer;
 use tidewater_chain::testing::account_key;
 
-use crate::common::{Folder, Process, free_ports};
+use crate::chain::Chain;
+use crate::common::{Folder, Process, eventually, free_ports, signal};
 
 /// More than one batch.
 const LINES: u64 = 4_500;
@@ -66,7 +70,7 @@ fn each_line_is_paid_once_through_kills_damage_and_changed_inputs() {
         let (had, mut run) = (steps(), spawn_at_home(&folder, &pay));
         assert!(had < 100, "two batches take a few steps, so the runs keep signing the same lines");
         while steps() == had && run.0.try_wait().unwrap().is_none() {
-            std::thread::sleep(std::time::Duration::from_millis(1));
+            thread::sleep(Duration::from_millis(1));
         }
         if let Some(status) = run.0.try_wait().unwrap() {
             assert!(status.success(), "{}", folder.read("log"));
@@ -144,98 +148,212 @@ fn a_journal_that_is_restored_from_a_backup_pays_no_line_again() {
     assert_eq!(balance(&folder, shop, &api), 6 * AMOUNT);
 }
 
-/// The address of a proxy to `api` that passes on no transfer, and a channel that tells when it has held one back.
-fn withholding_proxy(api: String) -> (String, mpsc::Receiver<()>) {
-    let (listener, (held, holds)) = (TcpListener::bind("127.0.0.1:0").unwrap(), mpsc::channel());
-    let address = listener.local_addr().unwrap().to_string();
-    thread::spawn(move || {
-        for mut client in listener.incoming().flatten() {
-            let (mut node, held) = (TcpStream::connect(&api).unwrap(), held.clone());
-            let (mut answers, mut back) = (node.try_clone().unwrap(), client.try_clone().unwrap());
-            thread::spawn(move || io::copy(&mut answers, &mut back));
-            thread::spawn(move || {
-                let mut bytes = [0; 4096];
-                while let Ok(count @ 1..) = client.read(&mut bytes) {
-                    if bytes.starts_with(b"POST") {
-                        let _ = held.send(());
-                        return;
-                    }
-                    let _ = node.write_all(&bytes[..count]);
-                }
-            });
-        }
-    });
-    (address, holds)
+/// A proxy that passes on no transfer, and calls each expired.
+struct Withholder {
+    address: String,
+    /// The body of each request that it has held back.
+    held: mpsc::Receiver<String>,
 }
 
-#[test]
-fn a_restored_journal_waits_unasked_for_a_line_that_is_still_on_its_way() {
-    let (folder, port, shop) = (Folder::new(), free_ports(2), account_key(101).address());
-    let _devnet = folder.devnet(1, port);
-    let api = format!("127.0.0.1:{port}");
-    let pay =
-        |api: &str| spawn_at_home(&folder, &format!("pay rent.csv --key alice.key --journal j --api {api}"));
-    let transfer = |to, reference| {
-        folder.ok(&format!(
-            "transfer --key alice.key --to {to} --amount {AMOUNT} --reference {reference} --api {api}"
-        ))
-    };
-    folder.write("rent.csv", format!("{shop},{AMOUNT},May\n"));
-    let (proxy, holds) = withholding_proxy(api.clone());
-    let mut first = pay(&proxy);
-    holds.recv().unwrap();
-    first.0.kill().unwrap();
-    first.0.wait().unwrap();
-    fs::remove_file(folder.path("j/000001.step")).unwrap();
-
-    let mut second = pay(&api);
-    // Each takes a block. The last stands for the transfer that was held back.
-    for reference in ["a", "b", "c", "d"] {
-        transfer(account_key(102).address(), reference);
+impl Withholder {
+    fn before(api: &str) -> Self {
+        let (listener, (hold, held)) = (TcpListener::bind("127.0.0.1:0").unwrap(), mpsc::channel());
+        let (address, api) = (listener.local_addr().unwrap().to_string(), api.to_owned());
+        thread::spawn(move || {
+            for client in listener.incoming().flatten() {
+                let (node, hold) = (TcpStream::connect(&api).unwrap(), hold.clone());
+                thread::spawn(move || Self::relay(client, node, hold));
+            }
+        });
+        Self { address, held }
     }
-    transfer(shop, "May");
-    assert_eq!(second.0.wait().unwrap().code(), Some(3), "{}", folder.read("log"));
-    assert!(folder.read("log").contains("no record of it"));
-    assert_eq!(balance(&folder, shop, &api), AMOUNT);
+
+    fn relay(mut client: TcpStream, mut node: TcpStream, hold: mpsc::Sender<String>) -> io::Result<()> {
+        let (mut answers, mut back) = (node.try_clone()?, client.try_clone()?);
+        thread::spawn(move || io::copy(&mut answers, &mut back));
+        let (mut bytes, mut post) = ([0; 4096], String::new());
+        while let count @ 1.. = client.read(&mut bytes)? {
+            if post.is_empty() && !bytes.starts_with(b"POST") {
+                node.write_all(&bytes[..count])?;
+                continue;
+            }
+            post += &String::from_utf8_lossy(&bytes[..count]);
+            if let Some((_, body)) = post.split_once("\r\n\r\n").filter(|it| it.1.ends_with('\n')) {
+                let _ = hold.send(body.to_owned());
+                let problem = r#"{"type":"","title":"","status":422,"detail":"","code":"expired"}"#;
+                let head = "HTTP/1.1 422 No\r\ncontent-type: application/problem+json";
+                write!(client, "{head}\r\ncontent-length: {}\r\n\r\n{problem}", problem.len())?;
+                post.clear();
+            }
+        }
+        Ok(())
+    }
+
+    fn next(&self) -> String {
+        self.held.recv_timeout(Duration::from_secs(300)).expect("a transfer should be sent")
+    }
+}
+
+const WINDOW: u64 = 128;
+
+/// A payout of one line with no reference, on a chain whose transfers soon expire.
+struct Rent {
+    chain: Chain,
+    api: String,
+}
+
+impl Rent {
+    fn new() -> Self {
+        let mut chain = Chain::prepare_with(&[1], 0, &format!("--replay-window {WINDOW}"));
+        chain.launch();
+        chain.folder.write("rent.csv", format!("{},{AMOUNT}\n", account_key(101).address()));
+        Self { api: format!("127.0.0.1:{}", chain.port(0)), chain }
+    }
+
+    fn command(journal: &str, api: &str) -> String {
+        format!("pay rent.csv --key shop.key --timeout 600 --journal {journal} --api {api}")
+    }
+
+    /// Runs it to its end, for a user with a home.
+    #[track_caller]
+    fn pay(&self, journal: &str, status: i32, words: &str) {
+        let ended = spawn_at_home(&self.chain.folder, &Self::command(journal, &self.api)).0.wait().unwrap();
+        let log = self.chain.folder.read("log");
+        assert!(ended.code() == Some(status) && log.contains(words), "{ended}, paid {}: {log}", self.paid());
+    }
+
+    /// Kills a run under the journal `j` once it has sent a transfer, and gives that transfer, which no node has seen.
+    fn sign(&self) -> String {
+        let proxy = Withholder::before(&self.api);
+        let _run = spawn_at_home(&self.chain.folder, &Self::command("j", &proxy.address));
+        proxy.next()
+    }
+
+    /// Gives the node a transfer, and waits for its outcome.
+    fn deliver(&self, transfer: &str) {
+        let (mut node, length) = (TcpStream::connect(&self.api).unwrap(), transfer.len());
+        let head = "POST /v1/transfers/stream HTTP/1.0\r\ncontent-type: application/x-ndjson";
+        write!(node, "{head}\r\ncontent-length: {length}\r\n\r\n{transfer}").unwrap();
+        let answer = io::read_to_string(node).unwrap();
+        assert!(answer.contains("final") || answer.contains("expired"), "{answer}");
+    }
+
+    fn shell(&self, line: &str) {
+        self.chain.each(0..1, line);
+    }
+
+    fn height(&self) -> u64 {
+        self.chain.height(0).unwrap()
+    }
+
+    /// Waits until no transfer that has been signed can take effect.
+    fn outlast_transfers(&self) {
+        let last = self.height() + WINDOW;
+        eventually("a replay window passes", || self.height() > last);
+    }
+
+    /// How often the line is paid.
+    fn paid(&self) -> u64 {
+        balance(&self.chain.folder, account_key(101).address(), &self.api) / AMOUNT
+    }
 }
 
 #[test]
-fn a_restored_journal_signs_nothing_while_its_old_mark_cannot_be_replaced() {
+fn a_restored_journal_pays_once_with_a_line_that_is_still_on_its_way() {
+    let rent = Rent::new();
+    let lost = rent.sign();
+    rent.shell("rm j/000001.step");
+    // A run that signed by the chain's height would now make another transfer.
+    let later = rent.height() + 4;
+    eventually("blocks are made", || rent.height() > later);
+    let again = rent.sign();
+    rent.deliver(&lost);
+    rent.deliver(&again);
+    rent.pay("j", 0, "");
+    assert_eq!(rent.paid(), 1);
+}
+
+#[test]
+fn a_restored_journal_pays_once_after_a_run_with_another_home() {
+    let rent = Rent::new();
+    let first = rent.sign();
+    rent.shell("cp -a j backup");
+    let proxy = Withholder::before(&rent.api);
+    let homeless = rent.chain.folder.spawn(&Rent::command("j", &proxy.address), "log");
+    let lost = std::iter::repeat_with(|| proxy.next()).find(|it| *it != first).unwrap();
+    drop(homeless);
+    rent.shell("rm -r j && mv backup j");
+    rent.pay("j", 0, "");
+    rent.deliver(&lost);
+    assert_eq!(rent.paid(), 1);
+}
+
+#[test]
+fn a_paused_run_does_not_pay_what_a_copy_of_its_journal_has_paid_meanwhile() {
+    let rent = Rent::new();
+    let (folder, proxy) = (&rent.chain.folder, Withholder::before(&rent.api));
+    let mut paused = folder.spawn(&Rent::command("j", &proxy.address), "paused.log");
+    proxy.next();
+    signal(paused.0.id().into(), Signal::STOP);
+    rent.shell("cp -a j copy");
+    rent.outlast_transfers();
+    rent.pay("copy", 0, "");
+    rent.outlast_transfers();
+    signal(paused.0.id().into(), Signal::CONT);
+    eventually("the paused run ends", || {
+        proxy.held.try_iter().for_each(|transfer| rent.deliver(&transfer));
+        paused.0.try_wait().unwrap().is_some()
+    });
+    assert_eq!(rent.paid(), 1);
+    assert_eq!(paused.0.wait().unwrap().code(), Some(3));
+    assert!(folder.read("paused.log").contains("no record of it"), "{}", folder.read("paused.log"));
+}
+
+#[test]
+fn a_restored_journal_calls_no_line_unpaid_that_may_still_be_paid() {
+    let rent = Rent::new();
+    let (folder, api) = (&rent.chain.folder, &rent.api);
+    let lost: Transfer = serde_json::from_str(&rent.sign()).unwrap();
+    rent.shell("rm j/000001.step");
+    let other = account_key(102).address();
+    folder.ok(&format!("transfer --key shop.key --to {other} --amount 500000 --api {api}"));
+    rent.pay("j", 3, "0 undecided and 1 unpaid");
+    assert!(rent.height() >= lost.payment.expires);
+}
+
+#[test]
+fn a_journal_that_was_lost_before_it_signed_pays_nothing_after_its_successor_under_any_name() {
+    let rent = Rent::new();
+    rent.sign();
+    // As a kill just after step 0 leaves them.
+    rent.shell("rm -r j/000001.step home && mv j old");
+    rent.pay("j", 0, "");
+    rent.pay("old", 3, "another journal has begun");
+    assert_eq!(rent.paid(), 1);
+}
+
+#[test]
+fn a_journal_signs_nothing_while_an_old_copy_of_step_0_cannot_be_replaced() {
     if rustix::process::geteuid().is_root() {
         // The programs that this thread starts then heed permissions.
         remove_capability_from_bounding_set(CapabilitySet::DAC_OVERRIDE).unwrap();
     }
-    let (folder, port, shop) = (Folder::new(), free_ports(2), account_key(101).address());
-    let _devnet = folder.devnet(1, port);
-    let api = format!("127.0.0.1:{port}");
-    let pay = |rest: &str| {
-        spawn_at_home(&folder, &format!("pay rent.csv --key alice.key --journal j --api {rest}"))
-    };
-    folder.write("rent.csv", format!("{shop},{AMOUNT},May\n"));
-    let (proxy, holds) = withholding_proxy(api.clone());
-    let first = pay(&proxy);
-    holds.recv().unwrap();
-    drop(first);
-    let step = folder.path("j/000001.step");
-    fs::rename(&step, folder.path("backup")).unwrap();
-
-    let marks = folder.path("home/.local/state/tidewater/last-signed");
-    let set_mode = |mode| fs::set_permissions(&marks, fs::Permissions::from_mode(mode)).unwrap();
+    let rent = Rent::new();
+    rent.sign();
+    rent.shell("rm -r j");
+    let folder = &rent.chain.folder;
+    let copies = fs::read_dir(folder.path("home/.local/state/tidewater/payouts")).unwrap();
+    let copy = copies.last().unwrap().unwrap().path();
+    let set_mode = |mode| fs::set_permissions(&copy, fs::Permissions::from_mode(mode)).unwrap();
     for mode in [0o555, 0] {
         set_mode(mode);
-        // The flag spares the test a search that would find nothing.
-        let status = pay(&format!("{api} --restored no")).0.wait().unwrap();
+        rent.pay("j --restored no", 3, copy.to_str().unwrap());
         set_mode(0o755);
-        assert_eq!(status.code(), Some(3), "{}", folder.read("log"));
-        assert!(folder.read("log").contains(marks.to_str().unwrap()), "{}", folder.read("log"));
-        // The next run would send a step that was written before its mark.
-        assert!(!step.exists());
-        assert_eq!(balance(&folder, shop, &api), 0);
+        assert!(!folder.path("j/000001.step").exists());
+        assert_eq!(rent.paid(), 0);
     }
-
-    fs::rename(folder.path("backup"), &step).unwrap();
-    assert!(pay(&api).0.wait().unwrap().success(), "{}", folder.read("log"));
-    assert_eq!(balance(&folder, shop, &api), AMOUNT);
+    rent.pay("j --restored no", 0, "");
+    assert_eq!(rent.paid(), 1);
 }
 
 /// A chain, and a user with a home who has paid two lines once. The journal is then put back as it was before: absent.
@@ -293,21 +411,6 @@ fn a_journal_that_another_of_its_name_has_replaced_pays_nothing() {
     fs::create_dir(lost.folder.path("journal")).unwrap();
     fs::write(&first, backup).unwrap();
     assert_eq!(lost.pay("journal --restored yes"), (3, 4));
-}
-
-#[test]
-fn a_journal_that_signs_under_another_name_leaves_no_old_mark() {
-    let lost = LostJournal::new();
-    assert_eq!(lost.pay("journal --restored yes"), (0, 2));
-    let marks = || {
-        let files = fs::read_dir(lost.folder.path("home/.local/state/tidewater/last-signed")).unwrap();
-        Vec::from_iter(files.map(|it| fs::read(it.unwrap().path()).unwrap()))
-    };
-    let old = marks().remove(0);
-    fs::create_dir(lost.folder.path("moved")).unwrap();
-    fs::rename(lost.folder.path("journal/000000.step"), lost.folder.path("moved/000000.step")).unwrap();
-    assert_eq!(lost.pay("moved --restored no").0, 0);
-    assert!(!marks().contains(&old));
 }
 
 /// A limit: every file and every block is as it would be for a second payout that is meant, from a new machine.

@@ -1,0 +1,86 @@
+//! Why no row is paid twice, whatever steps a journal has lost, and however many copies of it run.
+//!
+//! Step 0 divides the chain into periods of one replay window, and every transfer of the payout expires at the end of one. So only
+//! that period's blocks can hold it, and whoever signs a row for that period makes the same transfer, which the chain takes once.
+//! A run signs a row for a period only with proof that no earlier period has paid it. A wrong idea of the chain's height can
+//! only make it choose a period that is over, or wait.
+
+use anyhow::Result;
+use tidewater_chain::Height;
+
+use super::Run;
+use super::journal::State;
+
+/// Nothing is signed within so many blocks of a period's end, where it would expire on its way, or of its start, where a node
+/// that is behind would refuse it.
+const MARGIN_BLOCKS: Height = 8;
+
+pub(super) struct Periods {
+    first_expiry: Height,
+    length: Height,
+}
+
+impl Periods {
+    fn margin(&self) -> Height {
+        MARGIN_BLOCKS.min(self.length / 8)
+    }
+
+    /// The end of the first period that ends above `height`.
+    fn expiry_above(&self, height: Height) -> Height {
+        self.first_expiry + (height + 1).saturating_sub(self.first_expiry).next_multiple_of(self.length)
+    }
+
+    /// The end of the period to sign for, while the chain is at `height`.
+    pub(super) fn expiry_at(&self, height: Height) -> Height {
+        self.expiry_above(height + self.margin())
+    }
+
+    /// How far the chain must have been searched before anything is signed with this last height.
+    fn opening(&self, expires: Height) -> Height {
+        if expires == self.first_expiry { 0 } else { expires + self.margin() - self.length }
+    }
+}
+
+impl Run {
+    pub(super) fn periods(&self) -> Periods {
+        Periods {
+            first_expiry: self.journal.borrow().first_expiry(),
+            length: self.client.chain().replay_window(),
+        }
+    }
+
+    /// Gives the last height with which the unpaid rows may be signed now. No row may be undecided.
+    pub(super) async fn open_period(&self) -> Result<Height> {
+        if !self.journal.borrow().has_begun() {
+            let (begun, expires) = tokio::try_join!(self.client.height(), self.client.expiry())?;
+            self.journal.borrow_mut().prepare(&self.rows, begun, expires)?;
+            self.searched.set(begun);
+            return Ok(expires);
+        }
+        let expiry = |state: &State| if let State::Expired(expires) = *state { Some(expires) } else { None };
+        let spent = self.journal.borrow().states().iter().filter_map(expiry).max().unwrap_or_default();
+        let periods = self.periods();
+        loop {
+            // Nodes that are behind may prove less than an earlier run has seen.
+            let height = self.client.height().await?.max(self.searched.get());
+            let expires = periods.expiry_at(height).max(periods.expiry_above(spent));
+            if self.searched.get() >= periods.opening(expires) {
+                return Ok(expires);
+            }
+            self.search_through(periods.opening(expires)).await?;
+        }
+    }
+}
+
+#[test]
+fn no_block_can_hold_transfers_of_two_periods_and_earlier_periods_are_searched_whole() {
+    for (length, first_expiry) in [(4, 3), (32, 1000), (256, 150)] {
+        let periods = Periods { first_expiry, length };
+        for height in 0..2000 {
+            let expires = periods.expiry_at(height);
+            assert!(expires > height + periods.margin() && (expires - first_expiry).is_multiple_of(length));
+            assert!(expires == first_expiry || periods.opening(expires) >= expires - length);
+            assert_eq!(periods.expiry_at(height.max(periods.opening(expires))), expires);
+        }
+    }
+}
