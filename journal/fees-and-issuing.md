@@ -35,7 +35,10 @@ The options that we did not choose were reasoned through, and not built.
 | a fee of 3 | 549, 523, 541 | 21.2, 20.1, 21.8 |
 
 Whole validators took 0.406, 0.426 and 0.405 cores with no fee, and 0.413, 0.421 and 0.409 with `--fee 3`, which is 0.5% more. That was `bench-steady` cut down to fit four cores: five validators, 24,000 transfers a second, 20 s, and seeds 1 to 3 in turn.
-The checker's replay agreed on every fee. The full `bench-steady` was not run with a fee.
+The checker's replay agreed on every fee.
+
+The full `bench-steady` then ran with ten validators for 60 s, on an idle EPYC with no AVX-512, six times in turn with seed 60917. With no fee they took 0.779, 0.769, 0.776, 0.722, 0.810 and 0.768 cores.
+With `--fee 3` they took 0.749, 0.821, 0.772, 0.723, 0.767 and 0.760. So no cost shows, though noise of this size could hide a few percent. Every run made all 2,880,977 transfers final, with no violation.
 
 The cost of a transfer is its cache misses, and a fee adds none: it is summed in the draft and credited once. Addresses are compared with the issuer only if there is one, and with the fee account only when a rule would otherwise fail.
 
