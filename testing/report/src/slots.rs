@@ -5,7 +5,7 @@ use std::ops::Range;
 
 use serde::{Deserialize, Serialize};
 use tidewater_api::Event;
-use tidewater_chain::{Chain, Claim, Header, Height, Slot, Timeline, ValidatorId};
+use tidewater_chain::{Chain, Claim, Header, Height, SLOTS_PER_EPOCH, Slot, Timeline, ValidatorId, epoch_of};
 use tidewater_scenario::clock::{Micros, SECOND, to_ms};
 use tidewater_scenario::fault::Fault;
 use tidewater_scenario::plan::Plan;
@@ -54,8 +54,8 @@ pub(super) fn measure(plan: &Plan, chain: &Chain, history: &History) -> Slots {
         let first = blocks.entry(header.height).or_insert((at_us, header));
         first.0 = first.0.min(at_us);
     }
-    blocks.values().for_each(|(_, header)| chain.on_final(header));
-    let timeline = chain.timeline();
+    let is_at_boundary = blocks.values().next_back().is_some_and(|(_, header)| chain.is_boundary(header));
+    let timeline = &timeline(&watches, is_at_boundary);
     // Outcomes are timed as clients saw them. Only the certificates do not wait for a backlog to be fetched.
     let [_, finalized] = slowest_views(timeline, &history.excused(plan), history, &watches);
     let finality_after_heal_ms = after_heals(history, &watches).map(to_ms);
@@ -85,6 +85,19 @@ pub(super) fn measure(plan: &Plan, chain: &Chain, history: &History) -> Slots {
         finality_after_heal_ms,
         finals: blocks,
     }
+}
+
+/// The slots that the chain passed through. The latest epoch has ended only if the last block `is_at_boundary`.
+///
+/// A restart of all can hide a boundary block from every stream, and an epoch with no end has ten billion slots. So an
+/// epoch ends with its last block that was announced, or named as a parent. Slots hidden beyond that count as part of the
+/// next one.
+fn timeline(watches: &[Watch], is_at_boundary: bool) -> Timeline {
+    let headers = watches.iter().flat_map(|watch| &watch.finals).map(|(_, header)| header);
+    let slots = BTreeSet::from_iter(headers.flat_map(|header| [header.parent.slot, header.slot]));
+    let ended = slots.last().map_or(0, |&slot| epoch_of(slot)) + u64::from(is_at_boundary);
+    let end = |first: Slot| *slots.range(first..first + SLOTS_PER_EPOCH).next_back().unwrap_or(&first);
+    Timeline::new(&Vec::from_iter((0..ended).map(|epoch| end(epoch * SLOTS_PER_EPOCH + 1))))
 }
 
 fn watches(history: &History) -> Vec<Watch> {
@@ -257,6 +270,8 @@ fn after_heals(history: &History, watches: &[Watch]) -> Option<Micros> {
 
 #[cfg(test)]
 mod tests {
+    use tidewater_chain::BlockId;
+
     use super::*;
 
     #[test]
@@ -273,11 +288,29 @@ mod tests {
     #[test]
     fn the_slot_after_a_boundary_block_is_the_first_of_the_next_epoch() {
         let block = |at_us, slot| (at_us, Header { slot, ..Header::GENESIS });
-        let first = tidewater_chain::SLOTS_PER_EPOCH + 1;
+        let first = SLOTS_PER_EPOCH + 1;
         let watch =
             Watch { finals: vec![block(100, 1), block(500, 2), block(900, first)], ..Watch::new(0, 1000) };
         let expected = [(2, 100, [500; 2]), (first, 500, [900; 2]), (first + 1, 900, [1000; 2])];
         assert_eq!(watch.slots(&Timeline::new(&[2])), expected);
+    }
+
+    #[test]
+    fn an_epoch_ends_though_no_stream_announced_its_boundary_block() {
+        let [second, third] = [1, 2].map(|epoch| epoch * SLOTS_PER_EPOCH + 1);
+        let block = |&(parent, slot): &(Slot, Slot)| {
+            let parent = BlockId { slot: parent, ..Header::GENESIS.parent };
+            (0, Header { slot, parent, ..Header::GENESIS })
+        };
+        let walk = |announced: &[(Slot, Slot)], is_at_boundary| {
+            let watch = Watch { finals: announced.iter().map(block).collect(), ..Watch::new(0, 0) };
+            Vec::from_iter(timeline(&[watch], is_at_boundary).after(1).take(4))
+        };
+        assert_eq!(walk(&[(1, 2), (3, second)], false), [2, 3, second, second + 1]);
+        assert_eq!(walk(&[(1, 2), (second, second + 1)], false), [2, second, second + 1, second + 2]);
+        assert_eq!(walk(&[(1, 2), (third, third + 1)], false), [2, second, third, third + 1]);
+        assert_eq!(walk(&[(1, 2)], true), [2, second, second + 1, second + 2]);
+        assert_eq!(walk(&[(1, 2)], false), [2, 3, 4, 5]);
     }
 
     #[test]

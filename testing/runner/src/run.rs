@@ -86,7 +86,7 @@ pub(crate) fn judge(plan: Arc<Plan>, dir: &Path, interrupted: &AtomicBool) -> Re
     while !reporting.is_finished() && !interrupted.load(Ordering::Relaxed) {
         thread::sleep(TEND_INTERVAL);
     }
-    outcome(reporting)
+    outcome(reporting).context("the run is over, but its record has no report")
 }
 
 /// A flag that SIGINT, SIGTERM and SIGHUP raise, instead of ending the process before it has cleaned up.
