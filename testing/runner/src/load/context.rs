@@ -85,16 +85,19 @@ impl Context {
     }
 
     /// Fetches the changes that `validator` knows of and we do not, as a client does that meets a proof of a later epoch.
-    pub(super) async fn learn_epochs(&self, validator: ValidatorId) {
+    /// Says whether it answered at all.
+    pub(super) async fn learn_epochs(&self, validator: ValidatorId) -> bool {
         loop {
             let known = self.chain.epochs().count();
-            let (_, body) = self.ask(Purpose::Sample, validator, format!("/v1/epochs?from={known}")).await;
-            let Ok(EpochsPage { proofs, more }) = serde_json::from_value(body) else { return };
+            let (status, body) =
+                self.ask(Purpose::Sample, validator, format!("/v1/epochs?from={known}")).await;
+            let Ok(EpochsPage { proofs, more }) = serde_json::from_value(body) else { return status != 0 };
             if let Err(why) = proofs.into_iter().try_for_each(|proof| self.chain.extend(proof).map(drop)) {
-                return self.complain(validator, &format!("a change that does not verify: {why}"));
+                self.complain(validator, &format!("a change that does not verify: {why}"));
+                return true;
             }
             if !more || self.chain.epochs().count() == known {
-                return;
+                return true;
             }
         }
     }

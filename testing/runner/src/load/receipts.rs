@@ -31,6 +31,10 @@ pub(super) struct Proofs(Mutex<BTreeMap<Height, Vec<Verdict>>>);
 impl Proofs {
     /// Whether `proof` holds. If another merchant is checking the very same one, this waits for its verdict.
     pub(super) fn verify(&self, chain: &Chain, proof: &Arc<FinalityProof>) -> bool {
+        // That verdict is not kept, for the same proof may hold once its epoch is known.
+        if !knows_epoch_of(chain, proof) {
+            return proof.verify(chain).is_ok();
+        }
         let verdict = {
             let mut heights = self.0.lock();
             if heights.len() > KEPT_HEIGHTS {
@@ -45,6 +49,11 @@ impl Proofs {
         };
         *verdict.get_or_init(|| proof.verify(chain).is_ok())
     }
+}
+
+/// Whether `chain` has the committee that certified `proof`.
+pub(super) fn knows_epoch_of(chain: &Chain, proof: &FinalityProof) -> bool {
+    chain.knows_epoch_of(proof.descendants.last().unwrap_or(&proof.header).slot)
 }
 
 /// For each transfer, whether its receipt's path leads to the root in `header`. All climb together, a level at a time.
@@ -65,7 +74,7 @@ pub(super) fn are_included(header: &Header, transfers: &[Transfer], receipts: &[
 #[cfg(test)]
 mod tests {
     use tidewater_chain::testing::TestChain;
-    use tidewater_chain::{Batch, Block, Body, Claim, Finality, Hash};
+    use tidewater_chain::{Batch, Block, Body, Change, Claim, Finality, Hash, Parameter};
 
     use super::*;
 
@@ -118,5 +127,18 @@ mod tests {
             proofs.verify(&test.chain, &Arc::new(proof))
         });
         assert_eq!(verdicts, [true, false, true]);
+    }
+
+    #[test]
+    fn a_proof_that_came_before_its_epoch_was_known_holds_afterwards() {
+        let ([ahead, behind], proofs) = ([(); 2].map(|()| TestChain::new(&[1; 5])), Proofs::default());
+        let epoch =
+            ahead.change(vec![Change::Set(Parameter::Protocol(2)), Change::SetStake { member: 0, stake: 2 }]);
+        let header =
+            Header { slot: epoch.first_slot(), height: epoch.first_height, ..*block(&ahead).header() };
+        let finality = ahead.finality(header.id(&ahead.chain.id()));
+        let proof = Arc::new(FinalityProof { header, descendants: Vec::new(), finality });
+        assert!(!proofs.verify(&behind.chain, &proof));
+        assert!(proofs.verify(&ahead.chain, &proof));
     }
 }

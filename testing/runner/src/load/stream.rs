@@ -10,7 +10,7 @@ use std::sync::Arc;
 use std::sync::atomic::Ordering;
 use std::time::{Duration, Instant};
 
-use anyhow::{Context as _, Result, bail};
+use anyhow::{Context as _, Result, bail, ensure};
 use bytes::Bytes;
 use parking_lot::Mutex;
 use tidewater_api::{Code, Inclusion, NDJSON, Rejection, StreamEvent};
@@ -23,7 +23,7 @@ use tokio::task::AbortHandle;
 
 use super::Context;
 use super::merchant::Merchant;
-use super::receipts::{are_included, parse};
+use super::receipts::{are_included, knows_epoch_of, parse};
 use super::routes::Route;
 use crate::http::Lines;
 
@@ -199,14 +199,17 @@ impl Reader {
         match event {
             StreamEvent::Heartbeat { height } => self.height = self.height.max(height),
             StreamEvent::Block { proof } => {
-                let at_us = now_us();
-                if !self.context.chain.knows_epoch_of(proof.descendants.last().unwrap_or(&proof.header).slot)
-                {
+                let number = self.merchant.lock().proof(self.route, &proof, now_us());
+                if !knows_epoch_of(&self.context.chain, &proof) {
                     let learning = self.context.learn_epochs(self.validator);
-                    tokio::task::block_in_place(|| Handle::current().block_on(learning));
+                    let answered = tokio::task::block_in_place(|| Handle::current().block_on(learning));
+                    // One that has died since has told no lie. The checker judges the recorded proof.
+                    ensure!(
+                        answered || knows_epoch_of(&self.context.chain, &proof),
+                        "no answer about its epoch"
+                    );
                 }
                 let verified = self.context.proofs.verify(&self.context.chain, &proof);
-                let number = self.merchant.lock().proof(self.route, &proof, at_us);
                 if verified
                     && proof.header.transfers as usize >= self.context.chain.block_limit(proof.header.slot)
                 {
