@@ -203,6 +203,7 @@ A page called *attacked* tells of an attempt to break a design, and is listed af
 - [Giving way](giving-way.md): a download at its least window, old blocks on thin lines, and memory that was no leak
 - [Where the time goes after a restart, a pause or a partition](coming-back.md): names, stragglers, snapshots, and why empty blocks still take heights
 - [The audit's misses after a heal](last-misses-after-a-heal.md): a suspicion that never ended, leaders that resigned too soon, and what still takes over 2 s
+- [Why transfers expired in two seeds of chaos](expiry-in-chaos.md): a stall that was no fault, late retries, and slow growth
 - [An intact disk is no lost disk](signing-state.md): what a witness and a leader have signed is recorded, and one rule says when to resume
 - [Whose answers set a fence](who-sets-the-fence.md): a fork, and its cure
 - [Restored backups](restored-backups.md): two more forks, 80% of answers, and the operator's word; partly *replaced*
@@ -411,3 +412,4 @@ The first 47 are numbered by their harm, worst first. Those that are still open 
 - [141. One that has lost its disk withholds blocks in a stall](bugs/bug-141-withheld-in-a-stall.md): two promises conflict; open
 - [142. A crowd can hold up those who follow blocks](bugs/bug-142-pass-in-the-crowd.md): a pass goes to one who waits for the thread; ended by lanes
 - [144. The proxy's test did not wait for its validator to stop](bugs/bug-144-proxy-test-race.md): a race in the test, which broke D51 once
+- [145. The lab hung when no stream had announced a boundary block](bugs/bug-145-hidden-boundary.md): no block was lost; and two false alarms of the check
