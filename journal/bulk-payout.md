@@ -120,6 +120,28 @@ Five such payouts each paid 60,000. With the mark, one of two paid 74,952. The s
 | `…_while_its_old_mark_cannot_be_replaced` is now `…_while_an_old_copy_of_step_0_cannot_be_replaced` | The same modes and assertions, for the note that is left |
 | `a_journal_that_signs_under_another_name_leaves_no_old_mark` is deleted | It read the mark's files |
 
+## A review of the periods
+
+A model that wrote none of it read 5a7906e3, and ran 36 cases on chains of its own, with windows of 4 to 256 blocks. The grid held. Transfers of lost steps that arrived around a period's end were paid once, 20 times of 20.
+So were three payouts of 9,000 lines with a fee, under 130 copies that were killed and paused. But the results can be wrong, and a user who then follows the guide pays twice. Each row below was reproduced.
+
+| fault | steps |
+|---|---|
+| A first run calls a paid line `unpaid`, even one whose receipt it has just found | Pause it, let a copy pay in a later period, and wake it. If the copy has spent the funds, it only asks for more. Once `knows_unpaid` is true it stays so |
+| A restored journal calls a paid line `unpaid`, with honest nodes | One node is cut off. The other gives the balance, and is then silent for 10 s. `Client::height` gives the old height, so the search ends too early. The balance's own height is not used |
+| A new payout reports an earlier one's transfer as its own, with status 0 | The same nodes, with one cut off at the height at which the earlier payout of that line and reference began |
+| A line that validators always decline is `undecided` after every run, so it cannot be corrected | `max_accounts` or `max_supply` is reached. Each run proves the expiry, and signs again |
+| A rerun never ends | Blocks come more slowly than the chain makes them, so each search ends in a later period |
+| A journal that was moved, and then lost, pays again | Its note is under its first name only |
+| `--restored yes` takes last month's receipts for this month's | The same file and name, and a machine that went back to last month's note |
+| `--restored no` forgets, after a kill, that a line is to be paid once more | The resent transfer gets the old receipt |
+| With no node that has the whole blocks, 40 expired lines are settled about one for each run | The message does not name the blocks |
+
+Less serious: a dry run counts a lost step's live transfer as unpaid, a stall during a search brings the advice `--restored no`, and a lost journal with a missing key gives status 1.
+
+The deleted test was obsolete, and the two replacements are as strict about paying twice. The test of the paused run goes through the first fault, and does not read the results.
+The eleven tests ran nine times beside 8 to 40 busy loops on one or two cores. That test failed once, because its paused run ended by a signal, with the line paid once. The cause was not found, and 32 more runs did not show it.
+
 ## What is open
 
 - `unpaid` in a restored journal's results needs a current height. Nodes that all show an old one, with a made-up barrier, could have a line called so while a lost step's transfer lives. `pay` itself would not pay it twice.
