@@ -1,6 +1,7 @@
 #!/usr/bin/env python3
-"""Runs a real HAProxy with ops/haproxy.cfg before a devnet. Only its addresses, its certificate and three periods are changed.
+"""Runs a real HAProxy with ops/haproxy.cfg before a devnet. Only its addresses and its certificate are changed.
 
+Most tests use a copy whose periods of ten seconds last an hour, for a busy machine takes longer to reach a limit.
 Each test's clients come from addresses of their own, in 127.0.0.0/8.
 """
 
@@ -13,6 +14,7 @@ import socket
 import ssl
 import subprocess
 import sys
+import time
 import unittest
 import warnings
 from pathlib import Path
@@ -39,7 +41,7 @@ def setUpModule():
     stack = contextlib.ExitStack()
     unittest.addModuleCleanup(stack.close)
     chain = stack.enter_context(devnet())
-    folder, validator, port = Path(chain["dir"]), chain["apis"][0], free_ports()
+    folder, validator = Path(chain["dir"]), chain["apis"][0]
     wait_until_healthy(validator)
 
     certify = "openssl req -x509 -newkey ec -pkeyopt ec_paramgen_curve:P-256 -nodes -keyout key.pem -out trusted.pem"
@@ -48,21 +50,39 @@ def setUpModule():
     (folder / "tidewater.pem").write_text((folder / "trusted.pem").read_text() + (folder / "key.pem").read_text())
     trust = ssl.create_default_context(cafile=folder / "trusted.pem")
 
-    config = (PROJECT / "ops/haproxy.cfg").read_text()
-    for ours, here in {
-        "bind 0.0.0.0:443": f"bind 127.0.0.1:{port}",
-        "bind [::]:443": f"bind [::1]:{port}" if has_ipv6() else "#",
-        "/etc/haproxy/tidewater.pem": str(folder / "tidewater.pem"),
-        "127.0.0.1:8700": f"{validator.removeprefix('http://')} source {BEHIND}",
-        # A busy machine takes over ten seconds to reach a limit.
+    hourly = {
         "conn_rate(10s),http_req_rate(10s)": "conn_rate(1h),http_req_rate(1h)",
         "timeout http-request 10s": "timeout http-request 1h",
+    }
+    port = stack.enter_context(haproxy("hourly", hourly))
+
+
+@contextlib.contextmanager
+def haproxy(name, changes):
+    """Gives its port. It takes commands at `NAME.sock`."""
+    config, its_port = (PROJECT / "ops/haproxy.cfg").read_text(), free_ports()
+    for ours, here in {
+        "bind 0.0.0.0:443": f"bind 127.0.0.1:{its_port}",
+        "bind [::]:443": f"bind [::1]:{its_port}" if has_ipv6() else "#",
+        "/etc/haproxy/tidewater.pem": str(folder / "tidewater.pem"),
+        "127.0.0.1:8700": f"{validator.removeprefix('http://')} source {BEHIND}",
+        **changes,
     }.items():
         assert ours in config, ours
         config = config.replace(ours, here)
-    (folder / "haproxy.cfg").write_text(f"global\n    log /dev/null local0\n    maxconn 1000\n    nbthread 2\n{config}")
-    stack.enter_context(running(["haproxy", "-q", "-db", "-f", folder / "haproxy.cfg"]))
-    eventually("the proxy", lambda: socket.create_connection(("127.0.0.1", port)).close() is None)
+    settings = ["global", "log /dev/null local0", "maxconn 1000", "nbthread 2", f"stats socket {folder / name}.sock"]
+    (folder / f"{name}.cfg").write_text("\n    ".join(settings) + f"\n{config}")
+    with running(["haproxy", "-q", "-db", "-f", folder / f"{name}.cfg"]):
+        eventually("the proxy", lambda: socket.create_connection(("127.0.0.1", its_port)).close() is None)
+        yield its_port
+
+
+def table_of(name):
+    """What that proxy counts for each address."""
+    with socket.socket(socket.AF_UNIX) as commands:
+        commands.connect(f"{folder / name}.sock")
+        commands.sendall(b"show table tidewater\n")
+        return commands.makefile().read()
 
 
 def ask(connection, path=ALWAYS_SERVED):
@@ -116,6 +136,29 @@ class Proxy(unittest.TestCase):
             pay = ["transfer", "--json", "--key", "alice.key", "--to", bob, "--amount", "7", "--api", proxy]
             paid = json.loads(subprocess.check_output(**self.tidewater(*pay)))
             eventually("the follower", lambda: b'"final"' in get(f"http://{follower}/v1/transfers/{paid['id']}"))
+
+    def test_health_is_passed_on(self):
+        def health():
+            with contextlib.closing(self.connect()) as connection:
+                answer = ask(connection, "/health")
+            # After a pause the validator itself refuses for a moment. The proxy's own refusals are not JSON, or name it.
+            self.assertIn(answer.status, (200, 429, 503))
+            self.assertNotIn("proxy", json.loads(answer.body).get("detail", ""))
+            return answer.status == 200 and json.loads(answer.body)
+
+        self.assertEqual(eventually("a healthy validator", health)["phase"], "voting")
+
+    def test_rates_count_over_ten_seconds_and_a_request_has_as_long_to_arrive(self):
+        """A slow machine can only make the refusal later. No other timeout is left that could bring it."""
+        with haproxy("exact", {"timeout client 75s": "timeout client 1h"}) as exact:
+            began = time.monotonic()
+            plain = socket.create_connection(("127.0.0.1", exact), timeout=300, source_address=(self.address, 0))
+            with trust.wrap_socket(plain, server_hostname="127.0.0.1") as wire:
+                wire.sendall(b"GET /health HTTP/1.1\r\n")
+                self.assertRegex(table_of("exact"), rf"{self.address} .* conn_rate\(10000\)=.* http_req_rate\(10000\)=")
+                self.assertEqual(wire.recv(12), b"HTTP/1.1 408")
+            # The proxy reads its clock only as it wakes.
+            self.assertGreater(time.monotonic() - began, 9)
 
     def test_a_stream_answers_each_line_before_the_next_is_sent(self):
         connection = self.connect()

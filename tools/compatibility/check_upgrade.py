@@ -5,7 +5,6 @@ One validator, a follower and a payer keep the old program across the change. Th
 Today's program is the one named by $TIDEWATER, or else the debug build. Nothing here is timed.
 """
 
-import contextlib
 import itertools
 import json
 import re
@@ -14,7 +13,6 @@ import tempfile
 import threading
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
-from typing import Any
 from urllib.error import HTTPError
 
 from check_fixtures import PROGRAM
@@ -90,19 +88,22 @@ def pay(box: Sandbox, program: str, amount: int) -> int:
     return box.attempt(f"{program} transfer {order} --api {APIS} --timeout 8").returncode
 
 
-def change_committee(box: Sandbox) -> int:
-    """Returns the boundary's height, once the new committee has gone past it."""
+def change_committee(box: Sandbox) -> tuple[int, int]:
+    """Returns a height that the old nodes proved just before the change, and the boundary's once the new committee is past it."""
     for node in (NEWCOMER, NEW_KEY):
         prepare(box, NEW, node)
         start(box, NEW, node)
     box.run(f"{NEW} propose --admit {NEWCOMER}.json=40 --replace test-{REPLACED}={NEW_KEY}.json --api {APIS} > proposal.json; mkdir approvals")
     for node in (0, 1, REPLACED, NEWCOMER, NEW_KEY):
         box.run(f"{NEW} approve proposal.json --key {node}.key --out approvals/{node}.json --yes --api {APIS}")
+    proven: int = fetch(0, "/v1/status")["height"]
+    for node in (LAGGARD, FOLLOWER):
+        fetch(node, f"/v1/blocks/{proven}")
     boundary: int = json.loads(box.run(f"{NEW} enact proposal.json approvals --json --api {APIS}"))["boundary_height"]
     for node in (0, 1, NEWCOMER, NEW_KEY):
         wait_for_height(node, boundary + 1)
         wait_until_voting(node)
-    return boundary
+    return proven, boundary
 
 
 def is_unwell(node: int, boundary: int) -> bool:
@@ -110,19 +111,35 @@ def is_unwell(node: int, boundary: int) -> bool:
     status = get(node, "/v1/status")
     assert status["height"] <= boundary, f"old node {node} has gone past the boundary, to height {status['height']}"
     header = fetch(0, f"/v1/blocks/{status['height']}")["proof"]["header"]
-    assert status["slot"] == header["slot"], f"old node {node} ends in a slot that is not the chain's"
+    ends_on = (status["slot"], status["unix_ms"])
+    assert ends_on == (header["slot"], header["time"]["unix_ms"]), f"old node {node} ends on a block that is not the chain's"
     return not status["healthy"]
 
 
-def last_proven_block(node: int) -> Any:
-    """Its last blocks may be final only through the one with the change, which it cannot read. Those it cannot give."""
-    for height in range(get(node, "/v1/status")["height"], 0, -1):
-        with contextlib.suppress(HTTPError):
-            return get(node, f"/v1/blocks/{height}")
-    raise AssertionError(f"old node {node} gives no block")
+def status_of_block(node: int, height: int) -> int | None:
+    """`None` while the node is busy."""
+    try:
+        get(node, f"/v1/blocks/{height}")
+    except HTTPError as error:
+        return None if error.code == 429 else error.code
+    return 200
 
 
-def check_old_nodes(box: Sandbox, boundary: int) -> None:
+def check_old_blocks(node: int, proven: int) -> None:
+    """Its last blocks may be final only through the one with the change, which it cannot read. Only for those may it say 503."""
+    last = fetch(node, "/v1/status")["height"]
+    assert last >= proven, f"old node {node} has gone back from height {proven} to {last}"
+    while last > proven and (status := eventually(f"old node {node} to answer", lambda: status_of_block(node, last))) != 200:  # noqa: B023
+        assert status == 503, f"old node {node} answers {status} for its block at height {last}"
+        last -= 1
+    # A validator that fell far behind has leapt to a snapshot. Alone, it cannot rebuild the blocks before that.
+    whole = re.search(r"(?m)^tidewater_first_whole_height (\d+)", fetch(node, "/metrics"))
+    for height in range(min(last, max(1, int(whole[1]))) if whole else 1, last + 1):
+        path = f"/v1/blocks/{height}"
+        assert essence(fetch(node, path)) == essence(fetch(0, path)), f"old node {node} has another block at height {height}"
+
+
+def check_old_nodes(box: Sandbox, proven: int, boundary: int) -> None:
     laggard = box.running[str(LAGGARD)]
     eventually("the old validator to stop, or to say that it is unwell", lambda: laggard.poll() or is_unwell(LAGGARD, boundary))
     assert not laggard.poll() or "is not the certified one" in box.log(str(LAGGARD)), "the old validator has stopped for another reason"
@@ -133,9 +150,7 @@ def check_old_nodes(box: Sandbox, boundary: int) -> None:
     wait_for_height(LAGGARD, 1)
     for node in (LAGGARD, FOLLOWER):
         eventually(f"old node {node} to say that it is unwell", lambda: is_unwell(node, boundary))  # noqa: B023
-        block = last_proven_block(node)
-        path = f"/v1/blocks/{block['proof']['header']['height']}"
-        assert essence(block) == essence(fetch(0, path)), f"old node {node} ends on a block that is not the chain's"
+        check_old_blocks(node, proven)
     box.run("nft delete table inet alone")
 
 
@@ -167,12 +182,12 @@ def check(box: Sandbox) -> None:
         try:
             for node in (0, 1, REPLACED):
                 upgrade(box, node)
-            boundary = change_committee(box)
+            proven, boundary = change_committee(box)
         finally:
             over.set()
         eventually("a payment in the new epoch", lambda: pay_once(NEW) == 0)
         assert pay_once(OLD) != 0, "the old payer took a receipt that it cannot verify"
-    check_old_nodes(box, boundary)
+    check_old_nodes(box, proven, boundary)
     box.run(f"{NEW} epochs --api {APIS}")
     check_payments(box, statuses | payers[0].result() | payers[1].result(), boundary)
 
