@@ -58,16 +58,21 @@ fn patient(client: Client) -> Client {
     client.with_timing(Timing { patience: long, request: long, submit: long })
 }
 
-/// A timeout that counts short sleeps, so that a pause of the whole machine costs only one of them.
+/// A timeout on the client's own clock, which from now on stands still while there is work, and in a pause of the machine.
 async fn within<T>(limit: Duration, work: impl Future<Output = T>) -> Option<T> {
-    const SLEEPS: u32 = 100;
-    let mut work = std::pin::pin!(work);
-    for _ in 0..SLEEPS {
-        if let Ok(done) = tokio::time::timeout(limit / SLEEPS, &mut work).await {
-            return Some(done);
+    const TICK: Duration = Duration::from_millis(1);
+    tokio::time::pause();
+    // Otherwise the clock would leap to the next timer while the kernel still has an answer on its way.
+    let tick = async {
+        loop {
+            tokio::time::sleep(TICK).await;
+            std::thread::sleep(TICK);
         }
+    };
+    tokio::select! {
+        done = tokio::time::timeout(limit, work) => done.ok(),
+        () = tick => unreachable!(),
     }
-    None
 }
 
 fn only_fault<T: std::fmt::Debug>(answer: Result<T, Error>) -> Fault {

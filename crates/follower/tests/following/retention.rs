@@ -13,10 +13,13 @@ use crate::fake::Conduct;
 use crate::harness::{Stage, eventually, shop};
 use crate::lies::forgers;
 
-/// The node's verdict on `transfer`. With no wait it would give up after 500 ms, of which 400 pass before it asks a second source.
-async fn verdict(endpoint: &Endpoint, transfer: &Transfer) -> Result<TransferStatus, Fault> {
+/// With no wait a node gives up after 500 ms, of which 400 pass before it asks a second source.
+const LONG_WAIT: Duration = Duration::from_secs(10);
+
+/// The node's verdict on `transfer`.
+async fn verdict(endpoint: &Endpoint, transfer: &Transfer, wait: Duration) -> Result<TransferStatus, Fault> {
     eventually("it has a verdict", async || {
-        let answer = endpoint.submit(transfer, Duration::from_secs(10)).await;
+        let answer = endpoint.submit(transfer, wait).await;
         (!answer.as_ref().is_err_and(|it| it.code() == Some(Code::Busy))).then_some(answer)
     })
     .await
@@ -42,6 +45,10 @@ pub(crate) async fn pruned() -> Stage {
 
 #[tokio::test]
 async fn dropped_blocks_come_back_from_the_one_honest_source_even_for_a_new_index() {
+    recall_among_forgers(LONG_WAIT).await;
+}
+
+async fn recall_among_forgers(wait: Duration) {
     let mut stage = pruned().await;
     stage.stop();
     std::fs::remove_dir_all(stage.path("data/statements")).unwrap();
@@ -49,7 +56,7 @@ async fn dropped_blocks_come_back_from_the_one_honest_source_even_for_a_new_inde
     stage.assert_true().await;
 
     let (endpoint, old) = (stage.endpoint(), stage.truth()[4]);
-    let Ok(TransferStatus::Final { receipt, .. }) = verdict(&endpoint, &old).await else { panic!() };
+    let Ok(TransferStatus::Final { receipt, .. }) = verdict(&endpoint, &old, wait).await else { panic!() };
     assert_eq!((receipt.transfer, receipt.verify(&*stage.world.test.chain)), (old, Ok(())));
     assert_eq!(
         endpoint.slot(2).await,
@@ -59,19 +66,30 @@ async fn dropped_blocks_come_back_from_the_one_honest_source_even_for_a_new_inde
 
 #[tokio::test]
 async fn it_calls_nothing_expired_on_the_word_of_a_source() {
+    recall_from_no_honest_source(LONG_WAIT).await;
+}
+
+#[tokio::test]
+#[ignore = "timed, so run it on an idle machine"]
+async fn a_verdict_on_a_dropped_transfer_can_come_within_500_ms() {
+    recall_among_forgers(Duration::ZERO).await;
+    recall_from_no_honest_source(Duration::ZERO).await;
+}
+
+async fn recall_from_no_honest_source(wait: Duration) {
     let mut stage = pruned().await;
     stage.follow(&[forgers()[0], Conduct::Stale(0)]).await;
     stage.caught_up().await;
     let (endpoint, old) = (stage.endpoint(), stage.truth()[4]);
     let id = old.id(&stage.world.test.chain.id());
-    assert_eq!(verdict(&endpoint, &old).await.unwrap_err().code(), Some(Code::Unavailable));
+    assert_eq!(verdict(&endpoint, &old, wait).await.unwrap_err().code(), Some(Code::Unavailable));
     assert_eq!(
         endpoint.transfer(&id, Some(old.payment.expires)).await.unwrap_err().code(),
         Some(Code::Unavailable)
     );
 
     let recent = stage.world.test.transfer(7, 1, 1, 0, stage.world.height());
-    assert_eq!(verdict(&endpoint, &recent).await.unwrap_err().code(), Some(Code::Expired));
+    assert_eq!(verdict(&endpoint, &recent, wait).await.unwrap_err().code(), Some(Code::Expired));
 }
 
 /// Its only source passes look-ups back to it. Also gives its endpoint, and an old transfer that was never paid.

@@ -35,8 +35,19 @@ async fn silent_streams_shut_out_no_other() {
     assert!(events.iter().any(|event| matches!(event, StreamEvent::Final(_))), "{events:?}");
 }
 
+/// The copies keep their seats for as long as the stall lasts.
 #[tokio::test]
 async fn copies_of_a_pending_transfer_shut_out_no_other() {
+    submit_beside_copies("/v1/transfers?wait_ms=10000").await;
+}
+
+#[tokio::test]
+#[ignore = "timed, so run it on an idle machine; the server's `crowds` has it on a paused clock"]
+async fn in_a_stall_and_beside_copies_a_verdict_comes_within_500_ms() {
+    submit_beside_copies("/v1/transfers?wait_ms=0").await;
+}
+
+async fn submit_beside_copies(path: &str) {
     // In a stall it stays pending.
     let mut cluster = Cluster::running(2).await;
     cluster.stop(1);
@@ -59,8 +70,7 @@ async fn copies_of_a_pending_transfer_shut_out_no_other() {
     let _streams: Vec<_> = (0..5).map(send_copies).collect();
 
     let transfer = serde_json::to_vec(&cluster.transfer(0, 1, 1).await).unwrap();
-    // With no wait, any verdict that takes over 500 ms is `busy`. The copies keep their seats for as long as the stall lasts.
-    assert_eq!(cluster.send(0, "POST", "/v1/transfers?wait_ms=10000", transfer).await.0.status(), 202);
+    assert_eq!(cluster.send(0, "POST", path, transfer).await.0.status(), 202);
 }
 
 #[tokio::test]
@@ -127,6 +137,7 @@ async fn path_of_a_bundle(cluster: &Cluster) -> String {
 
 /// Those who wait for a bundle would hold all the room for a minute.
 #[tokio::test]
+#[ignore = "timed, so run it on an idle machine; the server's `crowds` has it on a paused clock"]
 async fn a_crowd_that_downloads_a_snapshot_leaves_room_for_blocks() {
     let cluster = with_a_thin_line().await;
     let requests = format!("GET {} HTTP/1.1\r\nhost: x\r\n\r\n", path_of_a_bundle(&cluster).await).repeat(20);
@@ -164,6 +175,7 @@ async fn one_who_reads_blocks_leaves_a_snapshot_its_part_of_the_line() {
 }
 
 #[tokio::test]
+#[ignore = "timed, so run it on an idle machine; the server's `crowds` has it on a paused clock"]
 async fn a_crowd_from_one_address_leaves_another_its_turns_at_the_line() {
     let cluster = with_a_thin_line().await;
     let download =

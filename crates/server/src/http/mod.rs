@@ -4,6 +4,8 @@ mod backlog;
 mod blocks;
 mod committee;
 mod connection;
+#[cfg(test)]
+mod crowds;
 mod dashboard;
 mod description;
 mod epochs;

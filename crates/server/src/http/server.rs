@@ -151,7 +151,7 @@ fn connection_limit() -> usize {
 
 /// Lets a handler do work beside its answer. That work is the connection's: it runs in its lane, and ends with it.
 #[derive(Clone)]
-pub(super) struct Alongside(mpsc::UnboundedSender<BoxFuture<'static, ()>>);
+pub(super) struct Alongside(pub(super) mpsc::UnboundedSender<BoxFuture<'static, ()>>);
 
 impl Alongside {
     /// `work` must end when the answer does, for the next request's waits for it.
