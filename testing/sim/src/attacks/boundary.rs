@@ -15,7 +15,7 @@ use crate::disk::Mishap;
 use crate::faults::Fault;
 use crate::network::Weather;
 use crate::plan::Plan;
-use crate::succession::Step::{Admit, ReplaceKeys, SetStake};
+use crate::succession::Step::{Admit, BlockLimit, ReplaceKeys, SetStake};
 use crate::succession::{Moment, Succession};
 use crate::world::World;
 use crate::{MS, Micros, SECOND, play};
@@ -96,6 +96,28 @@ fn no_transfer_waits_long_at_a_calm_boundary() {
         );
         assert!(slowest <= 1_300 * MS, "seed {seed}: {} ms", slowest / MS);
     }
+}
+
+#[test]
+fn a_raised_block_limit_gives_fuller_blocks_from_the_boundary_on() {
+    let succession = Succession::calm(vec![1; 2], vec![vec![BlockLimit(250)], vec![BlockLimit(2000)]]);
+    let plan = Plan { transfers_per_s: 0, ..Plan::changing(0, succession, 8) };
+    let cluster = Cluster::new(&plan);
+    let mut world = World::new(&plan, &cluster, false);
+    for burst in 1..plan.heal_at / (4 * SECOND) {
+        assert_eq!(world.run_until(burst * 4 * SECOND), Ok(()));
+        let (sender, receiver, expires) = (cluster.address(0), cluster.address(1), world.oracle.height() + 6);
+        let pay = |line| {
+            let reference = Reference(u128::from(burst * 1000 + line).to_le_bytes());
+            cluster.sign(0, Payment { sender, receiver, amount: 1, reference, expires })
+        };
+        world.hand_in(0, (0..600).map(pay).collect()).unwrap();
+    }
+    let fullest = |epoch| {
+        let headers = world.oracle.blocks().iter().map(|it| it.header());
+        headers.filter(|it| epoch_of(it.slot) == epoch).map(|it| it.transfers).max()
+    };
+    assert_eq!([1, 2].map(fullest), [Some(250), Some(600)]);
 }
 
 #[test]

@@ -139,9 +139,10 @@ fn removing_a_silent_21_percent_brings_back_the_fast_path_and_the_dropping_of_bl
     eventually("it is no longer missed", || chain.status(0)["links"]["unreachable"] == json!([]));
 }
 
+/// While a vote waits a slot for its sync, a validator's capacity does not grow beyond the 250 that it has. So all is in memory.
 #[test]
 fn a_raised_block_limit_holds_from_the_boundary_on() {
-    let chain = Chain::founded(&[1, 1], 0, "--block-transfers 250");
+    let chain = Chain::founded_in_memory(&[1, 1], "--block-transfers 250");
     let payee = tidewater_chain::testing::account_key(1).address();
     let mut payrolls = 0..;
     let mut fullest_block = || {
@@ -149,7 +150,12 @@ fn a_raised_block_limit_holds_from_the_boundary_on() {
         chain
             .folder
             .write(&file, String::from_iter((0..600).map(|line| format!("{payee},1,{from}-{line}\n"))));
-        chain.folder.run(&format!("pay {file} --key shop.key --journal {file}.journal {}", chain.api()));
+        let journal = chain.folder.memory(&format!("{file}.journal"));
+        chain.folder.run(&format!(
+            "pay {file} --key shop.key --journal {} {}",
+            journal.display(),
+            chain.api()
+        ));
         let headers = (from..=chain.height(0).unwrap()).map(|height| chain.header(0, height));
         headers.map(|it| (it["transfers"].as_u64().unwrap(), it["height"].as_u64().unwrap())).max().unwrap()
     };

@@ -15,6 +15,15 @@ impl Chain {
         chain
     }
 
+    /// The same with validators whose syncs take no time.
+    pub(super) fn founded_in_memory(stakes: &[u64], options: &str) -> Self {
+        let mut chain = Self::prepare_with(stakes, 0, &format!("{SHORT_DELAY} {options}"));
+        let home = chain.folder.memory("v#");
+        chain.each(chain.all(), &format!("mv v# {0} && ln -s {0} v#", home.display()));
+        chain.launch();
+        chain
+    }
+
     /// The same with validators that keep few blocks whole.
     pub(super) fn founded_forgetful(stakes: &[u64], more: u16) -> Self {
         let mut chain = Self::prepare_with(stakes, more, SHORT_DELAY);
