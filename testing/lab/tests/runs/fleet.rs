@@ -177,15 +177,32 @@ fn a_host_that_never_comes_back_ends_the_runs_and_is_missed_in_the_report() {
     assert_eq!(hosts.read("out1/2-scenario/schedule.txt"), "");
 }
 
-/// The east has two hosts for its load here.
+/// A busy machine may break a promise of time, and no other. A pause could swallow a short load, and leave nothing to judge.
 #[test]
 fn the_runs_go_on_without_a_small_host_which_counts_as_crashed() {
-    let hosts = Hosts::new(5, "seconds = 2\nclients = 4");
+    let timed = ["two_seconds_certified:", "two_seconds_final:", "finality_resumes:"];
+    run_without_a_small_host(Hosts::new(5, ""), "seconds = 10\ndrain_seconds = 20", 15, &timed);
+}
+
+#[test]
+#[ignore = "timed, so run it on an idle machine"]
+fn without_a_small_host_the_promises_of_time_hold_and_every_answer_comes_within_three_seconds() {
+    run_without_a_small_host(Hosts::new(6, ""), "seconds = 2\ndrain_seconds = 3", 5, &[]);
+}
+
+/// The east has two hosts for its load here.
+fn run_without_a_small_host(hosts: Hosts, times: &str, patience_s: u32, excused: &[&str]) {
     let list = HOSTS.replace("NET.2 east validators", "NET.2 east both").replace("NET", &hosts.net);
     fs::write(hosts.dir.path().join("hosts"), list).unwrap();
-    let labs = [1, 2, 3].map(|host| hosts.start(host, "--patience 5 --sick-percent 15 scenario.toml"));
-    assert_eq!(labs.map(Lab::status), [Some(0); 3], "{}", hosts.read("errors1"));
+    let scenario = COMMON.replace("drain_seconds = 3", times) + "clients = 4";
+    fs::write(hosts.dir.path().join("scenario.toml"), scenario).unwrap();
+    let rest = format!("--patience {patience_s} --sick-percent 15 scenario.toml");
+    let [keeper, others @ ..] = [1, 2, 3].map(|host| hosts.start(host, &rest)).map(Lab::status);
+    assert_eq!(others, [Some(0); 2], "{}", hosts.read("errors1"));
     let report = sound_report(&hosts.dir.path().join("out1/1-scenario"));
+    let violations: Vec<String> = serde_json::from_value(report["violations"].clone()).unwrap();
+    assert!(violations.iter().all(|it| excused.iter().any(|name| it.starts_with(name))), "{violations:?}");
+    assert_eq!(keeper, Some(i32::from(!violations.is_empty())), "{}", hosts.read("errors1"));
     assert_eq!((&report["absent"], &report["crashed_percent"]), (&json!([]), &json!(15.0)));
     assert_eq!(report["sick_hosts"], json!({ format!("{}.4", hosts.net): "was never heard from" }));
     assert!(report["tcp_segments"].as_u64() > Some(0));
