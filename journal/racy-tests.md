@@ -43,3 +43,39 @@ A model that wrote none of these changes read them, up to `d05225b8`. It ran non
 | `test_openapi.py` | Yes | The same assertions. The follower no longer has to wait for `min_height` there |
 | the payout's `a_restored_journal_signs_nothing_...` | No: the mark has moved | Stricter, for it also tries mode 000 |
 | the committee's `faults.rs`, in the later `ecdd9146` | Yes: no port need be open just after a start | As strict |
+
+## Strict again, without the clock
+
+A model made these changes after that reading. No second reader has checked them yet. They found no fault of the product's. Where a bound on real time was lost, the old test is kept with `#[ignore]`, and all six of those pass by hand.
+
+Each test was run beside three to six busy loops for each core, and many runs also had pauses of up to 1.5 s, or 2.5 s for the lab. Each failed when its fault was put in.
+
+| test | what it requires now | fault put in | runs that failed |
+|---|---|---|---|
+| the server's `crowds.rs`, for the node's two `a_crowd_...` | The real routes and desk on a paused clock, with a stand-in for the core. Ten answers of 200 beside a crowd that is being refused, where it was three | no limit on waiting bundles; no turns by address | 0 of 146 |
+| the same file, for the 500 ms of `crowds.rs` and `refusals.rs` | 202 with `wait_ms=0`, in a stall, while copies hold all the open seats | a delay of 501 ms, which the test with 10 s passes; no seats of one's own | 0 of 146 |
+| the follower's `recall.rs`, for `retention.rs` | On a paused clock, a slow or useless source costs exactly one slot | two slots | not repeated: it uses no real time |
+| the node's `wait_for` | A 429 is passed over only if it took 1 s | every other status is `busy` at once | 0 of 16, in two tests |
+| the client's `within` | The limit is on the client's own clock, which is paused, so nothing overruns | a wait of 2.1 s against the limit of 2 s | 0 of 618 |
+| `check_upgrade.py` | Only 503 excuses a block, and only above a height that the node proved just before the change. All blocks below are compared, and the last one's date | in a mock: 404, 500, a 503 too deep, a gap, another early block | 0 of 8 |
+| `schemathesis_hooks.py` | `/health` is asked after every request, which costs 5% more time. A refusal must fit the description. A request fails if the node is unwell after it five times in a row | in a mock: two such requests, and a 503 that lacks a field | 0 of 4 |
+| `check_proxy.py` | `/health` comes through. With the periods unchanged, HAProxy's table reports 10,000 ms for both, and half a request gets 408, but not before 9 s | `/health` denied; a timeout of 3 s | 0 of 17 |
+| the lab's `the_suite_plays_...` | The same rows, with a drain that ends at the last answer | verdicts swapped in the table | 0 of 89. With pauses, 1 of 23 before |
+| the lab's `the_runs_go_on_...` | Every promise but three of time, and an exit status that agrees. A load of 10 s, a drain of 20 and a patience of 15 | the missing host is not counted as crashed | 0 of 36. With pauses, 7 of 16 before |
+| `a_raised_block_limit_...` | The same assertions, with the validators and the journals in memory. A new test in the simulator requires exactly 250, and then 600 | a leader that stays at 250 | 1 of 633, see below |
+
+**Why no fuller block came.** While a vote waits a slot for its sync, `measure_host` lets the capacity fall to `LEAST_CAPACITY`, and not grow. That is 250, and the test wanted 251. The old test also failed, in one run of one, with 200 ms added to each sync. The product is meant to behave so.
+The one failure in memory is not explained. Another copy on the same core took 140 s at the same time. In 578 later runs with each payroll logged, none took over 25 s.
+
+**What did not work.** To require a verdict within 500 ms in any one of many tries looked safe, but a starved machine spoils them all. With 900 ms for two sources, the follower's test made over 80 tries and took 100 s of its 120, so the 10 s stay.
+A longer drain alone does not save a lab run, as was found before: a pause can swallow a load of 2 s, and then there is no figure for each transfer, and no probe.
+The 429 in `a_crowd_that_downloads_...` did not come again in 49 runs, so it is not known which patience ran out.
+
+**What is still looser or timed.**
+
+- With real threads and sockets, the 500 ms, the two crowds and the lab's limits of time are checked only by hand.
+- `within` does not count work that blocks the thread.
+- Input that makes a node unwell only later, or only once, passes the fuzzer unless another route then says 503.
+- No upper bound on the proxy's timeout is checked, but for its text.
+- An old node may say 503 for any of its last blocks since the change was sent. Which certificates it has missed cannot be seen from outside.
+- `the_runs_go_on_...` and `a_raised_block_limit_...` have more room, and still use real time. The lab's other runs, any single request in the node's tests, and its `one_who_floods_the_archive_...` are as they were.
