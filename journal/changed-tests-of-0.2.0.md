@@ -458,3 +458,29 @@ The row's "another home, or none" is true, and `--restored yes` paid once with a
 
 The traces of seeds 750945 and 2734100 bear out [their explanation](seeds-of-0.2.0.md). Validator 3 passes its fence at slot 81 or 53, votes there, and gives its first word at 85 or 57. The honest witnesses have 58% and 52%.
 In the first, the Byzantine word comes a slot late, and never for 84. In the second it reaches the leader in time but yields no aggregate, and validator 1 gets it late, and never for 56. Only the first has a test.
+
+## The lab's false alarms, and tests without the clock
+
+A model that wrote none of them read `e4296d3b..863910c8` and `e49f5f1d..21b414cf`. It ran each changed Rust test and tool once, and the six ignored tests too. All passed. It put no fault into the product.
+
+**The two hung records bear out [bug 145](bugs/bug-145-hidden-boundary.md).** Both stacks are in `Watch::slots`, and the lab's streams lack the boundary blocks 78 and 66. All 155 and 202 blocks were saved in order, and each of their 95,591 receipts is at its place in the chain.
+One record of each false alarm fits its account too, but `verify`'s words were not recorded. The audit's own record is gone, so its cause stays an inference.
+
+| change | was the old one wrong? | the new one |
+|---|---|---|
+| the report's timeline | Yes: it hung | The same when the boundary is announced. The judge has its own timeline |
+| `judge.py`, `record.py`, `check.py` | Only in its words | As strict: B3 and B20 break in the same cases |
+| the lab's `receipts.rs` | Yes: a true proof stayed false | As strict |
+| the lab's `stream.rs`, `context.rs` | Yes: a killed validator was blamed for a true receipt | A false proof still fails: we added one of a far epoch, with no receipt, to a record, and the checker named it. **Slightly looser:** that breaks D11 and no longer B15, the dropped stream's receipts go unread, and silence for 10 s counts like death. No test drops a stream. A 503 to that question is still blamed, perhaps wrongly |
+| `side.py` | Yes: the guide says that `verify` needs the file | As strict, and an altered receipt is now tried with its epoch known. It can fail by chance if no node gives the epoch in ten tries. What it fetches may also help a later receipt of the program's |
+| the server's `crowds.rs`, for the node's two `a_crowd_...` | No, but a starved machine failed them | Stricter in what it covers. **Looser in `./test`:** it leaves out the lanes, the sockets and the core, and the old two are ignored |
+| the same, and `recall.rs`, for the 500 ms | The 10 s were too loose | Stricter, and exact. The whole path is timed only by hand |
+| the node's `wait_for`; the client's `within` | Too loose | Stricter. `within` can fail by chance if the kernel holds an answer for 2 s while the test runs on |
+| the lab's `the_runs_go_on_...` | No, but pauses failed it | **Not as strict:** its load, drain and patience are longer, and three promises are excused. One is `finality_resumes`, so a halt of over 10 s passes if it ends within the drain |
+| the lab's `the_suite_plays_...` | The same | **Not as strict:** an answer may take 120 s, where it had 6. Its subject is the suite's table |
+| `a_raised_block_limit_...` | Yes: slow syncs rightly hold blocks at 250 | The same assertions, and exact ones in the simulator. Its one failure in 633 is unexplained |
+| `check_upgrade.py` | Too loose | Stricter. It trusts the old node's own word on which blocks it has whole |
+| `schemathesis_hooks.py` | Too loose | Stricter. Input that harms a node only once still passes, and it may now stay unwell for five minutes |
+| `check_proxy.py` | Too loose | Stricter. A pause of 10 s could empty the table before it is read |
+
+**Four tests are thus looser in `./test` than they were,** for it runs none of the six ignored ones. To run those alone at its end would restore them, and takes 30 s.

@@ -46,7 +46,7 @@ A model that wrote none of these changes read them, up to `d05225b8`. It ran non
 
 ## Strict again, without the clock
 
-A model made these changes after that reading. No second reader has checked them yet. They found no fault of the product's. Where a bound on real time was lost, the old test is kept with `#[ignore]`, and all six of those pass by hand.
+A model made these changes after that reading. [A second reader](changed-tests-of-0.2.0.md#the-labs-false-alarms-and-tests-without-the-clock) found four of them looser than before. They found no fault of the product's. Where a bound on real time was lost, the old test is kept with `#[ignore]`, and all six of those pass by hand.
 
 Each test was run beside three to six busy loops for each core, and many runs also had pauses of up to 1.5 s, or 2.5 s for the lab. Each failed when its fault was put in.
 
