@@ -21,6 +21,19 @@ impl Client {
         answer.await.map_err(Error::Unanswered)
     }
 
+    /// Like [`Self::height`], but as up to date as [`Self::balance`]. It fails where that would give a cut-off node's old height.
+    pub async fn current_height(&self) -> Result<Height, Error> {
+        let question = |validator| self.pass_barrier(validator);
+        self.roster.ask(&self.timing, question).await.map_err(Error::Unanswered)?;
+        self.height().await
+    }
+
+    /// Raises the floor to the height of a read barrier. It takes a proof, or a liar could name a height that is yet to come.
+    async fn pass_barrier(&self, validator: &Endpoint) -> Result<(), Fault> {
+        self.serving(validator).await?;
+        self.reach(validator, self.barrier(validator).await?).await.map(drop)
+    }
+
     /// Like [`Self::balance`] without the barrier, so it is quicker, and works while the chain stands still. The answer is as of
     /// `min_height` or later, and of no height below one that this client has proven. Beyond that it may be of any age.
     pub async fn balance_since(&self, address: &Address, min_height: Height) -> Result<Account, Error> {
@@ -59,11 +72,7 @@ impl Client {
     /// An old snapshot has a good proof too, so a majority of the validators must pass a read barrier, and the snapshot is of that
     /// height or later. On a chain that moves it is the next one, which can take a minute, and [`crate::Timing::submit`] at most.
     pub async fn proven_balance(&self, address: &Address) -> Result<(u64, BalanceProof), Error> {
-        let question = |validator| async move {
-            self.serving(validator).await?;
-            // A liar could otherwise name a height that no snapshot will reach.
-            self.reach(validator, self.barrier(validator).await?).await
-        };
+        let question = |validator| self.pass_barrier(validator);
         let (began, wait) =
             (Instant::now(), |passed: &[&_]| self.wait_for_more(passed.len(), passed.len(), None));
         self.roster.survey(&self.timing, question, wait).await.map_err(Error::Unanswered)?;

@@ -17,9 +17,10 @@ use tidewater_chain::{Address, Chain, Hash, Height, Payment, Receipt, Reference}
 use crate::files;
 use crate::table::{Row, reference_cell};
 
-const FORMAT: u16 = 3;
+const FORMAT: u16 = 4;
 /// A copy of the rows, for a user whose file has since been sorted, edited or lost.
 const ROWS_NAME: &str = "begun-with.csv";
+const HALF_NAME: usize = size_of::<Hash>() / 2;
 
 /// Where one row stands. It is signed again only after it is `Expired`, so at most one of its transfers can ever take effect.
 #[derive(Debug, Clone, Copy, PartialEq, BorshSerialize, BorshDeserialize)]
@@ -73,26 +74,42 @@ impl Plan {
         }
     }
 
-    /// The name of the copy of this step for the journal in `folder`.
+    /// The name of the copy of this step for the journal in `folder`. Its first half follows from the folder alone.
     fn spare_name(&self, folder: &Path) -> Option<Hash> {
-        // It may be gone, and so may some of the folders above it.
-        let path = std::path::absolute(folder).ok()?;
-        let resolve = |above: &Path| Some(above.canonicalize().ok()?.join(path.strip_prefix(above).ok()?));
-        let path = PathBuf::from_iter(path.ancestors().find_map(resolve)?.components());
-        Some(Hash::of(&[
-            &encode(&(self.chain_id, self.sender, self.rows)),
-            path.as_os_str().as_encoded_bytes(),
-        ]))
+        let mut name = folder_name(folder)?;
+        let whole = Hash::of(&[&encode(&(self.chain_id, self.sender, self.rows)), &name.0]);
+        name.0[HALF_NAME..].copy_from_slice(&whole.0[HALF_NAME..]);
+        Some(name)
     }
+}
+
+/// The same for every way to spell the path of `folder`.
+fn folder_name(folder: &Path) -> Option<Hash> {
+    // It may be gone, and so may some of the folders above it.
+    let path = std::path::absolute(folder).ok()?;
+    let resolve = |above: &Path| Some(above.canonicalize().ok()?.join(path.strip_prefix(above).ok()?));
+    let path = PathBuf::from_iter(path.ancestors().find_map(resolve)?.components());
+    Some(Hash::of(&[path.as_os_str().as_encoded_bytes()]))
+}
+
+fn spares_folder() -> Option<PathBuf> {
+    Some(crate::checked::state_folder()?.join("payouts"))
 }
 
 /// Where a copy of step 0 is kept, if the user has a home.
 fn spare_folder(name: Hash) -> Option<PathBuf> {
-    Some(crate::checked::state_folder()?.join("payouts").join(name.to_string()))
+    Some(spares_folder()?.join(name.to_string()))
 }
 
 fn existing_spare(name: Hash) -> Option<PathBuf> {
     spare_folder(name).filter(|spare| step_path(spare, 0).exists())
+}
+
+/// Every later step.
+#[derive(BorshSerialize, BorshDeserialize)]
+struct Step {
+    disowned: Height,
+    changes: Vec<(u32, State)>,
 }
 
 pub(super) struct Journal {
@@ -100,6 +117,8 @@ pub(super) struct Journal {
     plan: Plan,
     /// By row.
     states: Vec<State>,
+    /// See [`Self::disown`].
+    disowned: Height,
     /// How many steps are on the disk.
     steps: u32,
     /// That of the last of them.
@@ -111,6 +130,16 @@ impl Journal {
     /// The folder with the copy of step 0, if this same payout has ever begun under `folder`.
     pub(super) fn remains(folder: &Path, plan: &Plan) -> Option<PathBuf> {
         plan.spare_name(folder).and_then(existing_spare)
+    }
+
+    /// Whether any payout is noted to have begun under `folder`. It takes no key, table or chain.
+    pub(super) fn is_name_noted(folder: &Path) -> bool {
+        let search = || {
+            let name = folder_name(folder)?.to_string();
+            let mut spares = fs::read_dir(spares_folder()?).ok()?.flatten();
+            spares.find(|it| it.file_name().to_string_lossy().starts_with(&name[..2 * HALF_NAME]))
+        };
+        search().is_some()
     }
 
     /// Whether anything may have been sent under the journal in `folder`.
@@ -162,6 +191,7 @@ impl Journal {
             folder: folder.to_owned(),
             plan,
             states: vec![State::Unsigned; rows],
+            disowned: 0,
             steps: 0,
             checksum: Hash::ZERO,
             _lock: None,
@@ -190,8 +220,8 @@ impl Journal {
         );
         journal.plan = found;
         while journal.steps <= last {
-            let changes: Vec<(u32, State)> = journal.read_step()?;
-            journal.apply(&changes)?;
+            let step = journal.read_step()?;
+            journal.apply(&step)?;
         }
         Ok(journal)
     }
@@ -216,8 +246,14 @@ impl Journal {
         Ok(false)
     }
 
+    /// Up to this height, a payment that equals a row without a receipt is another payout's.
     pub(super) fn begun(&self) -> Height {
-        self.plan.begun
+        self.plan.begun.max(self.disowned)
+    }
+
+    /// Takes the user's word that nothing up to `height` has paid the unpaid rows. The next step keeps it. No row may be signed.
+    pub(super) fn disown(&mut self, height: Height) {
+        self.disowned = self.disowned.max(height);
     }
 
     pub(super) fn first_expiry(&self) -> Height {
@@ -231,7 +267,7 @@ impl Journal {
             State::Signed(expires) | State::Expired(expires) | State::Paid { expires, .. } => expires,
         };
         let latest = self.states.iter().map(expiry).max().unwrap_or_default();
-        (chain.first_height_for(latest) - 1).max(self.plan.begun)
+        (chain.first_height_for(latest) - 1).max(self.begun())
     }
 
     /// Makes a new journal ready for its first step.
@@ -278,6 +314,14 @@ impl Journal {
             self.copy_plan()?;
         }
         self.record(places.iter().map(|&place| (place as u32, State::Signed(expires))).collect())
+    }
+
+    /// Notes a journal that was moved or copied under its new name too.
+    pub(super) fn note_name(&self) -> Result<()> {
+        match self.has_begun() && Self::remains(&self.folder, &self.plan).is_none() {
+            true => self.copy_plan(),
+            false => Ok(()),
+        }
     }
 
     /// Copies step 0 to the state folder. A home that cannot be written, such as a service's, stops no payout. But it is an error
@@ -339,12 +383,14 @@ impl Journal {
         if changes.is_empty() {
             return Ok(());
         }
-        self.write_step(&changes)?;
-        self.apply(&changes)
+        let step = Step { disowned: self.disowned, changes };
+        self.write_step(&step)?;
+        self.apply(&step)
     }
 
-    fn apply(&mut self, changes: &[(u32, State)]) -> Result<()> {
-        for &(place, state) in changes {
+    fn apply(&mut self, step: &Step) -> Result<()> {
+        self.disowned = step.disowned;
+        for &(place, state) in &step.changes {
             *self.states.get_mut(place as usize).context("the journal names a row that the file lacks")? =
                 state;
         }

@@ -11,14 +11,15 @@ use std::collections::HashMap;
 use std::path::PathBuf;
 use std::time::Duration;
 
-use anyhow::{Context, Result, anyhow, ensure};
+use anyhow::{Context, Result, anyhow};
 use futures_util::{StreamExt, stream};
 use indicatif::ProgressBar;
 use rayon::prelude::*;
 use serde_json::json;
-use tidewater_api::{Account, Code};
+use tidewater_api::{Account, Code, Problem};
 use tidewater_chain::{AccountKey, Height};
 use tidewater_client::{BATCH_TRANSFERS, BATCHES_IN_FLIGHT, Client, Error, Timing};
+use tokio::time::{sleep, timeout};
 
 use self::journal::{Journal, Plan, State};
 use self::restored::Restored;
@@ -29,7 +30,7 @@ use crate::signals::interruption;
 use crate::table::{self, Row};
 use crate::{block_on, keys};
 
-/// How often one run signs a line whose transfers keep expiring.
+/// In how many periods one run tries what keeps failing.
 const ROUNDS: usize = 3;
 
 /// Pay every line of a CSV file, exactly once
@@ -57,7 +58,7 @@ pub(crate) struct Payout {
     /// stop if one is found]
     #[arg(long, value_name = "ANSWER", conflicts_with = "dry_run")]
     restored: Option<Restored>,
-    /// How long to wait for the outcomes of each batch [default: long enough for it to expire]
+    /// How long to wait for the outcomes of each batch, or for a block [default: long enough for a batch to expire]
     #[arg(long, value_name = "SECONDS")]
     timeout: Option<u32>,
     #[command(flatten)]
@@ -73,7 +74,8 @@ impl Payout {
         })
     }
 
-    async fn pay(&self, out: Output) -> Result<()> {
+    /// The key, the rows, and a client that waits so long for a batch.
+    async fn inputs(&self) -> Result<(AccountKey, Vec<Row>, Client, Duration)> {
         let (key, client) = (keys::account_key(&self.key)?, self.connection.client()?);
         let timing = Timing::of(client.chain());
         // A transfer may live for a whole replay window.
@@ -89,14 +91,34 @@ impl Payout {
         }?;
         checks::check_rows(&rows, key.address())
             .map_err(|error| anyhow!("{}, {error}", self.file.display()))?;
+        Ok((key, rows, client, submit))
+    }
+
+    async fn pay(&self, out: Output) -> Result<()> {
+        let (key, rows, client, patience) = self.inputs().await.map_err(|error| {
+            if Journal::may_have_begun(&self.journal) || !Journal::is_name_noted(&self.journal) {
+                return error;
+            }
+            let name = self.journal.display();
+            Failure::unfinished(anyhow!(
+                "{error:#}\nThis run sent nothing, but a payout was begun under {name}, which has since lost its steps."
+            ))
+        })?;
         let plan = Plan::new(client.chain().id(), key.address(), &rows);
         let journal = self.open_journal(plan, rows.len())?;
-        let bar = progress("Paying", rows.len() as u64);
-        let (restored, reasons) = (self.restored, RefCell::default());
-        let is_whole = !journal.has_begun() || restored == Some(Restored::No);
-        let (searched, lost_expiry) = (journal.begun().into(), if is_whole { 0 } else { Height::MAX }.into());
-        let run =
-            Run { client, key, rows, journal: journal.into(), restored, searched, lost_expiry, reasons, bar };
+        let run = Run {
+            bar: progress("Paying", rows.len() as u64),
+            searched: journal.begun().into(),
+            journal: journal.into(),
+            restored: self.restored,
+            knows_unpaid: false.into(),
+            has_found: false.into(),
+            reasons: RefCell::default(),
+            client,
+            key,
+            rows,
+            patience,
+        };
         if self.dry_run { self.rehearse(out, &run).await } else { self.finish(out, &run).await }
     }
 
@@ -127,21 +149,22 @@ impl Payout {
 
     async fn rehearse(&self, out: Output, run: &Run) -> Result<()> {
         run.catch_up().await?;
-        let (paid, undecided, unpaid) =
-            (run.places(is_paid).len(), run.places(is_signed).len(), run.places(is_free));
-        let (total, account) = (checks::total(run.rows_at(&unpaid)), run.check_funds(&unpaid).await?);
-        let (balance, fees) = (account.balance, checks::fees(&run.client, &account, unpaid.len()));
+        let (lines, paid, free) = (run.rows.len(), run.places(is_paid).len(), run.places(is_free));
+        let (total, account) = (checks::total(run.rows_at(&free)), run.check_funds(&free).await?);
+        let (balance, fees) = (account.balance, checks::fees(&run.client, &account, free.len()));
         let with_fees = if fees > 0 { format!(" and {fees} in fees") } else { String::new() };
-        let (lines, unpaid) = (run.rows.len(), unpaid.len());
+        // It does not wait for what a lost step may have signed.
+        let (to_pay, unpaid) = (free.len(), if run.journal.borrow().has_begun() { 0 } else { lines });
+        let undecided = lines - paid - unpaid;
         run.bar.finish_and_clear();
         out.show(
             &format!(
-                "Would pay {unpaid} of {lines} lines, {total} in all{with_fees}, from a balance of {balance}.\n\
+                "Would pay {to_pay} of {lines} lines, {total} in all{with_fees}, from a balance of {balance}.\n\
                  Already paid: {paid}. Undecided: {undecided}. This run sent nothing."
             ),
             &json!({
-                "lines": lines, "paid": paid, "undecided": undecided, "unpaid": unpaid,
-                "unpaid_total": total.to_string(), "fees": fees.to_string(), "balance": balance.to_string(),
+                "lines": lines, "paid": paid, "undecided": undecided, "unpaid": unpaid, "would_pay": to_pay,
+                "would_pay_total": total.to_string(), "fees": fees.to_string(), "balance": balance.to_string(),
             }),
         )
     }
@@ -161,6 +184,7 @@ impl Payout {
             // After a kill, an earlier run's table would call lines unpaid that this run has paid.
             std::fs::remove_file(&path).with_context(|| format!("cannot remove {}", path.display()))?;
         }
+        run.journal.borrow().note_name()?;
         let stop = interruption()?;
         let ended = tokio::select! {
             ended = run.pay_all() => ended,
@@ -173,7 +197,7 @@ impl Payout {
         let written = results::write(&path, run);
         let (lines, total) = (run.rows.len(), checks::total(&run.rows));
         let paid = run.places(is_paid).len();
-        let undecided = if run.knows_unpaid() { run.places(is_signed).len() } else { lines - paid };
+        let undecided = if run.knows_unpaid.get() { run.places(is_signed).len() } else { lines - paid };
         ended.and(written).map_err(|error| {
             anyhow!(
                 "{error:#}\nOf {lines} lines, {paid} are paid, {undecided} undecided and {} unpaid. Run the same command \
@@ -212,8 +236,12 @@ struct Run {
     restored: Option<Restored>,
     /// The rows that the journal calls unpaid are in no block up to this.
     searched: Cell<Height>,
-    /// No transfer that lost steps have signed outlives this.
-    lost_expiry: Cell<Height>,
+    /// Whether nothing can pay the rows that the journal calls unpaid. That soon lapses, so only a run's last act sets it.
+    knows_unpaid: Cell<bool>,
+    /// Whether a search has counted a row as paid.
+    has_found: Cell<bool>,
+    /// How long to wait for the chain.
+    patience: Duration,
     /// Why nodes declined rows, on their word.
     reasons: RefCell<HashMap<usize, Code>>,
     bar: ProgressBar,
@@ -233,34 +261,48 @@ impl Run {
         checks::check_funds(&self.client, self.key.address(), &self.rows_at(places)).await
     }
 
-    /// Whether nothing can pay the rows that the journal calls unpaid.
-    fn knows_unpaid(&self) -> bool {
-        self.searched.get() >= self.lost_expiry.get()
-    }
-
     async fn pay_all(&self) -> Result<()> {
         // What an earlier run signed comes first, for until it is settled the balance does not tell what can still be paid.
         self.in_batches(&self.places(is_signed), async |batch| self.send(batch).await).await?;
         self.catch_up().await?;
         let mut setbacks = 0;
         while let places @ [_, ..] = &self.places(is_free)[..] {
-            ensure!(setbacks < ROUNDS, "transfers keep expiring, as they do on an overloaded chain");
-            match self.check_funds(places).await {
+            if let Some(obstacle) = self.obstacle(places, setbacks).await? {
+                if !self.journal.borrow().has_begun() {
+                    return Err(obstacle);
+                }
                 // The user may now pay these rows in another way, and needs results that call them unpaid.
-                Err(error) if !self.knows_unpaid() && !error.is::<Error>() => {
-                    note(&format!(
-                        "{error:#}\nWaiting until no transfer for those lines can still be on its way."
-                    ));
-                    self.search_through(self.lost_expiry.get()).await?;
+                note(&format!(
+                    "{obstacle:#}\nWaiting until no transfer for the unpaid lines can still be on its way."
+                ));
+                let is_proven = self.prove_unpaid().await?;
+                if self.places(is_free) != places {
                     continue;
                 }
-                checked => checked?,
-            };
+                self.knows_unpaid.set(is_proven);
+                return Err(obstacle);
+            }
             let expires = self.open_period().await?;
             self.pay_in_period(expires).await?;
             setbacks += usize::from(self.journal.borrow().states().contains(&State::Expired(expires)));
         }
         Ok(())
+    }
+
+    /// Why it is of no use to sign these rows.
+    async fn obstacle(&self, places: &[usize], setbacks: usize) -> Result<Option<anyhow::Error>> {
+        let declined = places.iter().find_map(|place| Some((*place, *self.reasons.borrow().get(place)?)));
+        if let Some((place, code)) = declined {
+            let (line, title) = (self.rows[place].line, Problem::from(code).title.to_lowercase());
+            return Ok(Some(anyhow!("line {line} was declined: a node says that {title} ({code})")));
+        }
+        if setbacks == ROUNDS {
+            return Ok(Some(anyhow!("transfers keep expiring, as they do on an overloaded chain")));
+        }
+        match self.check_funds(places).await {
+            Err(error) if error.is::<Error>() => Err(error),
+            checked => Ok(checked.err()),
+        }
     }
 
     /// Pays as many of the unpaid rows as the period has time for, and at least one batch.
@@ -290,8 +332,34 @@ impl Run {
         failure.into_inner().map_or(Ok(()), Err)
     }
 
-    /// Sends the transfers that the journal has for these rows, and records what is proven of them.
+    /// Settles these signed rows. A decline proves nothing, so a declined transfer is seen through to its expiry.
     async fn send(&self, places: &[usize]) -> Result<()> {
+        let Err(error) = self.submit(places).await else { return Ok(()) };
+        if !matches!(error.downcast_ref(), Some(Failure::Unfinished { reason: Some(_), .. })) {
+            return Err(error);
+        }
+        let signed = |&place: &usize| match self.journal.borrow().states()[place] {
+            State::Signed(expires) => Some((place, expires)),
+            _ => None,
+        };
+        let (open, expiries): (Vec<_>, Vec<_>) = places.iter().filter_map(signed).unzip();
+        let last = expiries.into_iter().max().unwrap_or_default();
+        note(&format!("{error:#}\nWaiting for it to expire, at height {last}."));
+        timeout(self.patience, self.outlast(last)).await.map_err(|_| error)?;
+        self.submit(&open).await
+    }
+
+    /// Waits until the chain is proven to be past `last`.
+    async fn outlast(&self, last: Height) {
+        loop {
+            let left = self.client.height().await.map_or(Some(0), |height| last.checked_sub(height));
+            let Some(left) = left else { return };
+            sleep(self.client.chain().slot_time() * (left as u32 / 2 + 1)).await;
+        }
+    }
+
+    /// Sends the transfers that the journal has for these rows, and records what is proven of them.
+    async fn submit(&self, places: &[usize]) -> Result<()> {
         let payment = |&place: &usize| {
             let journal = self.journal.borrow();
             let State::Signed(expires) = journal.states()[place] else {
@@ -305,10 +373,7 @@ impl Run {
             payments.into_par_iter().map(|payment| key.sign(&chain_id, payment)).collect();
         let (mut paid, mut expired, mut failure) = (Vec::new(), Vec::<(usize, Height)>::new(), None);
         // Up to here, an equal transfer is another payout's. The row is then paid once more, in the next period.
-        let others = match self.restored {
-            Some(Restored::No) => self.searched.get(),
-            _ => self.journal.borrow().begun(),
-        };
+        let others = self.journal.borrow().begun();
         for (&place, outcome) in places.iter().zip(self.client.submit_batch(&transfers).await) {
             match outcome {
                 Ok(receipt) if receipt.block.header.height <= others => {
@@ -319,8 +384,15 @@ impl Run {
                 Err(error) => {
                     let reason = Code::DECLINES.into_iter().find(|it| error.heard(*it));
                     self.reasons.borrow_mut().extend(reason.map(|code| (place, code)));
+                    let advice = match error.heard(Code::Expired) {
+                        true => {
+                            "\nNo node gave the blocks that would prove its expiry in time. If they are old, name a \
+                                 follower that keeps them with --api."
+                        }
+                        false => "",
+                    };
                     failure.get_or_insert_with(|| Failure::Unfinished {
-                        words: format!("line {}: {error}", self.rows[place].line),
+                        words: format!("line {}: {error}{advice}", self.rows[place].line),
                         reason,
                     });
                 }

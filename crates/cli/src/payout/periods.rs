@@ -5,11 +5,11 @@
 //! A run signs a row for a period only with proof that no earlier period has paid it. A wrong idea of the chain's height can
 //! only make it choose a period that is over, or wait.
 
-use anyhow::Result;
+use anyhow::{Result, ensure};
 use tidewater_chain::Height;
 
-use super::Run;
 use super::journal::State;
+use super::{ROUNDS, Run};
 
 /// Nothing is signed within so many blocks of a period's end, where it would expire on its way, or of its start, where a node
 /// that is behind would refuse it.
@@ -35,6 +35,11 @@ impl Periods {
         self.expiry_above(height + self.margin())
     }
 
+    /// The latest last height that any copy of the journal can have signed, while the chain is at `height`.
+    fn latest_signed(&self, height: Height) -> Height {
+        self.expiry_above(height.saturating_sub(self.margin()))
+    }
+
     /// How far the chain must have been searched before anything is signed with this last height.
     fn opening(&self, expires: Height) -> Height {
         if expires == self.first_expiry { 0 } else { expires + self.margin() - self.length }
@@ -52,14 +57,14 @@ impl Run {
     /// Gives the last height with which the unpaid rows may be signed now. No row may be undecided.
     pub(super) async fn open_period(&self) -> Result<Height> {
         if !self.journal.borrow().has_begun() {
-            let (begun, expires) = tokio::try_join!(self.client.height(), self.client.expiry())?;
+            let (begun, expires) = (self.client.current_height().await?, self.client.expiry().await?);
             self.journal.borrow_mut().prepare(&self.rows, begun, expires)?;
             self.searched.set(begun);
             return Ok(expires);
         }
         let expiry = |state: &State| if let State::Expired(expires) = *state { Some(expires) } else { None };
         let spent = self.journal.borrow().states().iter().filter_map(expiry).max().unwrap_or_default();
-        let periods = self.periods();
+        let (periods, mut backlog, mut setbacks) = (self.periods(), Height::MAX, 0);
         loop {
             // Nodes that are behind may prove less than an earlier run has seen.
             let height = self.client.height().await?.max(self.searched.get());
@@ -67,8 +72,30 @@ impl Run {
             if self.searched.get() >= periods.opening(expires) {
                 return Ok(expires);
             }
+            let before = std::mem::replace(&mut backlog, periods.opening(expires) - self.searched.get());
+            setbacks += usize::from(backlog >= before);
+            ensure!(
+                setbacks < ROUNDS,
+                "blocks arrive more slowly than the chain makes them, so the search for lines that this journal has no \
+                 record of cannot catch up; use a faster link, or name a nearer node with --api"
+            );
             self.search_through(periods.opening(expires)).await?;
         }
+    }
+
+    /// Whether the rows that the journal calls unpaid are in no block, and no copy of it has a transfer that can still pay them.
+    /// That holds only in the margin after a period's end, which this waits for.
+    pub(super) async fn prove_unpaid(&self) -> Result<bool> {
+        let latest = async || self.client.current_height().await.map(|now| self.periods().latest_signed(now));
+        let mut end = latest().await?;
+        for _ in 0..ROUNDS {
+            self.search_through(end).await?;
+            end = latest().await?;
+            if self.searched.get() >= end {
+                return Ok(true);
+            }
+        }
+        Ok(false)
     }
 }
 
@@ -80,6 +107,8 @@ fn no_block_can_hold_transfers_of_two_periods_and_earlier_periods_are_searched_w
             let expires = periods.expiry_at(height);
             assert!(expires > height + periods.margin() && (expires - first_expiry).is_multiple_of(length));
             assert!(expires == first_expiry || periods.opening(expires) >= expires - length);
+            let latest = periods.latest_signed(height);
+            assert!(periods.opening(latest) <= height && height < periods.opening(latest + length));
             assert_eq!(periods.expiry_at(height.max(periods.opening(expires))), expires);
         }
     }

@@ -1,15 +1,18 @@
 //! A journal that was restored from a backup lacks its last steps, and nothing in it shows that. The chain has what they paid.
 
 use std::collections::HashMap;
+use std::time::Instant;
 
 use anyhow::{Result, bail, ensure};
 use tidewater_chain::{Address, Height, Payment, Receipt, Reference};
+use tidewater_client::{Blocks, Error, Fault, ProvenBlock};
 
 use super::journal::State;
 use super::{Run, is_free};
-use crate::output::progress;
+use crate::dates::date;
+use crate::output::{note, progress};
 
-/// How often every node is asked for one block.
+/// How often every node is asked for a block that the chain has.
 const ATTEMPTS: usize = 3;
 
 /// Whether a journal was restored from a backup.
@@ -29,8 +32,7 @@ fn terms(payment: &Payment) -> Terms {
 }
 
 impl Run {
-    /// Looks for the rows that the journal calls unpaid among the transfers since its last step, and learns how long a transfer
-    /// that a lost step has signed could live.
+    /// Looks for the rows that the journal calls unpaid among the transfers since its last step.
     pub(super) async fn catch_up(&self) -> Result<()> {
         if !self.journal.borrow().has_begun() || self.places(is_free).is_empty() {
             return Ok(());
@@ -41,16 +43,11 @@ impl Run {
             "another journal has begun these same lines under the name that this one has or had, and may have paid them. \
              Put that one back, or add `--restored no` if they are to be paid once more"
         );
-        // A node that is cut off proves an old height, but gives no balance.
-        self.client.balance(&self.key.address()).await?;
-        let now = self.client.height().await?;
-        let searched = self.journal.borrow().searched(self.client.chain());
+        let now = self.client.current_height().await?;
         if is_whole {
-            self.searched.set(searched.max(now));
-            return Ok(());
+            self.journal.borrow_mut().disown(now);
         }
-        self.searched.set(searched);
-        self.lost_expiry.set(self.periods().expiry_at(now));
+        self.searched.set(self.journal.borrow().searched(self.client.chain()));
         self.search_through(now).await
     }
 
@@ -72,20 +69,9 @@ impl Run {
         let proven = expired.unwrap_or_default().min(self.client.height().await?);
         let mut next = self.searched.get().max(proven) + 1;
         let bar = progress("Searching the blocks", (through + 1).saturating_sub(next));
-        let (mut blocks, mut failures) = (self.client.blocks(next), 0);
+        let mut blocks = self.client.blocks(next);
         while next <= through && !wanted.is_empty() {
-            let block = match blocks.next().await {
-                Ok(block) => block,
-                Err(error) if failures + 1 == ATTEMPTS => bail!(
-                    "cannot search block {next} for lines that this journal has no record of: {error}\nIf that block is \
-                     old, name a follower that keeps it with --api, or add `--restored no` if this journal was never \
-                     copied or restored from a backup."
-                ),
-                Err(_) => {
-                    failures += 1;
-                    continue;
-                }
-            };
+            let block = self.next_block(&mut blocks, next).await?;
             let found =
                 block.block().body().transfers().iter().enumerate().filter_map(|(index, transfer)| {
                     Some((
@@ -94,11 +80,38 @@ impl Run {
                     ))
                 });
             self.count_as_paid(&Vec::from_iter(found))?;
-            (next, failures) = (next + 1, 0);
+            next += 1;
             bar.inc(1);
         }
         self.searched.set(through);
         Ok(())
+    }
+
+    /// A stall is waited out, but a block that the nodes have dropped is not.
+    async fn next_block(&self, blocks: &mut Blocks, height: Height) -> Result<ProvenBlock> {
+        let (began, mut refusals) = (Instant::now(), 0);
+        loop {
+            let error = match blocks.next().await {
+                Ok(block) => return Ok(block),
+                Err(error) => error,
+            };
+            let is_silence = |fault: &Fault| matches!(fault, Fault::TimedOut | Fault::Unreachable(_));
+            let is_silent =
+                matches!(&error, Error::Unanswered(faults) if faults.iter().all(|it| is_silence(&it.1)));
+            refusals +=
+                usize::from(!is_silent && self.client.current_height().await.is_ok_and(|now| now > height));
+            let advice = if refusals == ATTEMPTS {
+                "Name a follower that keeps that block with --api. If none does, and this journal was never copied or \
+                 restored from a backup, add `--restored no`."
+            } else if began.elapsed() >= self.patience {
+                "The chain has stalled, or its nodes are out of reach."
+            } else {
+                continue;
+            };
+            bail!(
+                "cannot search block {height} for lines that this journal has no record of: {error}\n{advice}"
+            );
+        }
     }
 
     /// An equal payment may be another one that was meant, such as the next month's rent. Only the user knows.
@@ -113,6 +126,16 @@ impl Run {
             receipt.block.header.height,
             receipt.transfer.id(&self.client.chain().id())
         );
+        // A machine that went back may hold the note of an earlier payout of these lines, which looks the same.
+        if !self.has_found.replace(true) {
+            let header = &receipt.block.header;
+            note(&format!(
+                "warning: lines count as paid by transfers from height {} on, dated {}. If you began this payout after \
+                 that, they are an earlier payout's: pay the file under a new journal",
+                header.height,
+                date(header.time.unix_ms)
+            ));
+        }
         self.bar.inc(found.len() as u64);
         self.journal.borrow_mut().settle(found, &[])
     }

@@ -27,7 +27,7 @@ const COLUMNS: [&str; 10] = [
 /// Replaces the table at `path`.
 pub(super) fn write(path: &Path, run: &Run) -> Result<()> {
     let (chain_id, journal, reasons) = (run.client.chain().id(), run.journal.borrow(), run.reasons.borrow());
-    let free = if run.knows_unpaid() { "unpaid" } else { "undecided" };
+    let free = if run.knows_unpaid.get() { "unpaid" } else { "undecided" };
     let draft = path.with_extension("draft");
     let write = || -> Result<()> {
         let mut table = csv::Writer::from_path(&draft)?;

@@ -1,15 +1,16 @@
 //! `tidewater pay` pays each line once, whatever happens to it.
 
+use std::collections::HashMap;
 use std::fs;
 use std::io::{self, Read, Write};
-use std::net::{TcpListener, TcpStream};
+use std::net::{Shutdown, TcpListener, TcpStream};
 use std::os::unix::fs::PermissionsExt;
 use std::process::Stdio;
-use std::sync::mpsc;
+use std::sync::{Arc, Mutex, mpsc};
 use std::thread;
 use std::time::Duration;
 
-use rustix::process::Signal;
+use rustix::process::{Pid, Signal, WaitId, WaitIdOptions, waitid};
 use rustix::thread::{CapabilitySet, remove_capability_from_bounding_set};
 use tidewater_chain::Transfer;
 use tidewater_chain::testing::account_key;
@@ -148,6 +149,60 @@ fn a_journal_that_is_restored_from_a_backup_pays_no_line_again() {
     assert_eq!(balance(&folder, shop, &api), 6 * AMOUNT);
 }
 
+/// A status and a body.
+type Answer = (u16, String);
+
+fn problem(status: u16, code: &str) -> Option<Answer> {
+    Some((status, format!(r#"{{"type":"","title":"","status":{status},"detail":"","code":"{code}"}}"#)))
+}
+
+/// Starts a proxy that passes on each request for which `answer` has none, and gives its address.
+fn proxy(api: &str, answer: impl Fn(&str) -> Option<Answer> + Send + Sync + 'static) -> String {
+    let (listener, answer) = (TcpListener::bind("127.0.0.1:0").unwrap(), Arc::new(answer));
+    let (address, api) = (listener.local_addr().unwrap().to_string(), api.to_owned());
+    thread::spawn(move || {
+        for client in listener.incoming().flatten() {
+            let (node, answer) = (TcpStream::connect(&api).unwrap(), answer.clone());
+            thread::spawn(move || relay(client, node, &*answer));
+        }
+    });
+    address
+}
+
+fn relay(
+    mut client: TcpStream,
+    mut node: TcpStream,
+    answer: impl Fn(&str) -> Option<Answer>,
+) -> io::Result<()> {
+    let (mut answers, mut back) = (node.try_clone()?, client.try_clone()?);
+    thread::spawn(move || io::copy(&mut answers, &mut back).and_then(|_| back.shutdown(Shutdown::Both)));
+    let (mut bytes, mut request) = ([0; 4096], String::new());
+    while let count @ 1.. = client.read(&mut bytes)? {
+        request += &String::from_utf8_lossy(&bytes[..count]);
+        if request.split_once("\r\n\r\n").is_some_and(|it| it.0.starts_with("GET") || it.1.ends_with('\n')) {
+            match answer(&request) {
+                None => node.write_all(request.as_bytes())?,
+                Some((status, body)) => {
+                    let head = format!("HTTP/1.1 {status} Mock\r\ncontent-type: application/problem+json");
+                    write!(client, "{head}\r\ncontent-length: {}\r\n\r\n{body}", body.len())?;
+                }
+            }
+            request.clear();
+        }
+    }
+    Ok(())
+}
+
+fn body_of(message: &str) -> String {
+    message.split_once("\r\n\r\n").unwrap().1.to_owned()
+}
+
+fn status(api: &str) -> String {
+    let mut node = TcpStream::connect(api).unwrap();
+    node.write_all(b"GET /v1/status HTTP/1.0\r\n\r\n").unwrap();
+    body_of(&io::read_to_string(node).unwrap())
+}
+
 /// A proxy that passes on no transfer, and calls each expired.
 struct Withholder {
     address: String,
@@ -157,36 +212,12 @@ struct Withholder {
 
 impl Withholder {
     fn before(api: &str) -> Self {
-        let (listener, (hold, held)) = (TcpListener::bind("127.0.0.1:0").unwrap(), mpsc::channel());
-        let (address, api) = (listener.local_addr().unwrap().to_string(), api.to_owned());
-        thread::spawn(move || {
-            for client in listener.incoming().flatten() {
-                let (node, hold) = (TcpStream::connect(&api).unwrap(), hold.clone());
-                thread::spawn(move || Self::relay(client, node, hold));
-            }
+        let (hold, held) = mpsc::channel();
+        let address = proxy(api, move |request| {
+            let _ = hold.send(body_of(request.strip_prefix("POST")?));
+            problem(422, "expired")
         });
         Self { address, held }
-    }
-
-    fn relay(mut client: TcpStream, mut node: TcpStream, hold: mpsc::Sender<String>) -> io::Result<()> {
-        let (mut answers, mut back) = (node.try_clone()?, client.try_clone()?);
-        thread::spawn(move || io::copy(&mut answers, &mut back));
-        let (mut bytes, mut post) = ([0; 4096], String::new());
-        while let count @ 1.. = client.read(&mut bytes)? {
-            if post.is_empty() && !bytes.starts_with(b"POST") {
-                node.write_all(&bytes[..count])?;
-                continue;
-            }
-            post += &String::from_utf8_lossy(&bytes[..count]);
-            if let Some((_, body)) = post.split_once("\r\n\r\n").filter(|it| it.1.ends_with('\n')) {
-                let _ = hold.send(body.to_owned());
-                let problem = r#"{"type":"","title":"","status":422,"detail":"","code":"expired"}"#;
-                let head = "HTTP/1.1 422 No\r\ncontent-type: application/problem+json";
-                write!(client, "{head}\r\ncontent-length: {}\r\n\r\n{problem}", problem.len())?;
-                post.clear();
-            }
-        }
-        Ok(())
     }
 
     fn next(&self) -> String {
@@ -200,14 +231,26 @@ const WINDOW: u64 = 128;
 struct Rent {
     chain: Chain,
     api: String,
+    window: u64,
 }
 
 impl Rent {
     fn new() -> Self {
-        let mut chain = Chain::prepare_with(&[1], 0, &format!("--replay-window {WINDOW}"));
+        Self::with(WINDOW, "")
+    }
+
+    fn with(window: u64, options: &str) -> Self {
+        let mut chain = Chain::prepare_with(&[1], 0, &format!("--replay-window {window} {options}"));
         chain.launch();
         chain.folder.write("rent.csv", format!("{},{AMOUNT}\n", account_key(101).address()));
-        Self { api: format!("127.0.0.1:{}", chain.port(0)), chain }
+        Self { api: format!("127.0.0.1:{}", chain.port(0)), chain, window }
+    }
+
+    /// The chain takes two such lines with one last height for one transfer.
+    fn with_reference() -> Self {
+        let rent = Self::new();
+        rent.chain.folder.write("rent.csv", format!("{},{AMOUNT},rent\n", account_key(101).address()));
+        rent
     }
 
     fn command(journal: &str, api: &str) -> String {
@@ -217,25 +260,63 @@ impl Rent {
     /// Runs it to its end, for a user with a home.
     #[track_caller]
     fn pay(&self, journal: &str, status: i32, words: &str) {
-        let ended = spawn_at_home(&self.chain.folder, &Self::command(journal, &self.api)).0.wait().unwrap();
+        self.pay_at(&self.api, journal, status, words);
+    }
+
+    #[track_caller]
+    fn pay_at(&self, api: &str, journal: &str, status: i32, words: &str) {
+        let ended = spawn_at_home(&self.chain.folder, &Self::command(journal, api)).0.wait().unwrap();
         let log = self.chain.folder.read("log");
         assert!(ended.code() == Some(status) && log.contains(words), "{ended}, paid {}: {log}", self.paid());
     }
 
     /// Kills a run under the journal `j` once it has sent a transfer, and gives that transfer, which no node has seen.
     fn sign(&self) -> String {
+        self.sign_with("")
+    }
+
+    fn sign_with(&self, options: &str) -> String {
         let proxy = Withholder::before(&self.api);
-        let _run = spawn_at_home(&self.chain.folder, &Self::command("j", &proxy.address));
+        let _run = spawn_at_home(&self.chain.folder, &Self::command(&format!("j {options}"), &proxy.address));
         proxy.next()
     }
 
-    /// Gives the node a transfer, and waits for its outcome.
-    fn deliver(&self, transfer: &str) {
+    /// Gives the node a transfer, and says whether it has taken effect.
+    fn deliver(&self, transfer: &str) -> bool {
         let (mut node, length) = (TcpStream::connect(&self.api).unwrap(), transfer.len());
         let head = "POST /v1/transfers/stream HTTP/1.0\r\ncontent-type: application/x-ndjson";
         write!(node, "{head}\r\ncontent-length: {length}\r\n\r\n{transfer}").unwrap();
         let answer = io::read_to_string(node).unwrap();
         assert!(answer.contains("final") || answer.contains("expired"), "{answer}");
+        answer.contains("final")
+    }
+
+    /// Spends all but so much of the sender's balance.
+    fn leave(&self, left: u64) {
+        let (folder, api, other) = (&self.chain.folder, &self.api, account_key(102).address());
+        let amount = balance(folder, folder.ok("address shop.key"), api) - left;
+        folder.ok(&format!("transfer --key shop.key --to {other} --amount {amount} --api {api}"));
+    }
+
+    /// That of the line, in the results of the journal `j`.
+    fn outcome(&self) -> String {
+        self.chain.folder.read("j/results.csv").lines().nth(1).unwrap().split(',').nth(4).unwrap().to_owned()
+    }
+
+    /// A proxy that gives current balances, but shows the height of this moment for ever, and no barrier beside that. So does a
+    /// node that is cut off, beside one that falls silent after each balance.
+    fn stale_proxy(&self) -> String {
+        let (old, previous) = (status(&self.api), Mutex::new(String::new()));
+        // Once that block is old, its proof stays the same.
+        let later = self.height() + 4;
+        eventually("blocks are made", || self.height() > later);
+        proxy(&self.api, move |request| {
+            let previous = std::mem::replace(&mut *previous.lock().unwrap(), request.to_owned());
+            match request.contains("/v1/barrier") && !previous.contains("/v1/status") {
+                true => problem(404, "not_found"),
+                false => request.contains("/v1/status").then(|| (200, old.clone())),
+            }
+        })
     }
 
     fn shell(&self, line: &str) {
@@ -248,7 +329,7 @@ impl Rent {
 
     /// Waits until no transfer that has been signed can take effect.
     fn outlast_transfers(&self) {
-        let last = self.height() + WINDOW;
+        let last = self.height() + self.window;
         eventually("a replay window passes", || self.height() > last);
     }
 
@@ -260,17 +341,20 @@ impl Rent {
 
 #[test]
 fn a_restored_journal_pays_once_with_a_line_that_is_still_on_its_way() {
-    let rent = Rent::new();
-    let lost = rent.sign();
-    rent.shell("rm j/000001.step");
-    // A run that signed by the chain's height would now make another transfer.
-    let later = rent.height() + 4;
-    eventually("blocks are made", || rent.height() > later);
-    let again = rent.sign();
-    rent.deliver(&lost);
-    rent.deliver(&again);
-    rent.pay("j", 0, "");
-    assert_eq!(rent.paid(), 1);
+    eventually("the lost transfer arrives before it expires", || {
+        let rent = Rent::new();
+        let lost = rent.sign();
+        rent.shell("rm j/000001.step");
+        // A run that signed by the chain's height would now make another transfer.
+        let later = rent.height() + 4;
+        eventually("blocks are made", || rent.height() > later);
+        let again = rent.sign();
+        let was_in_time = rent.deliver(&lost);
+        rent.deliver(&again);
+        rent.pay("j", 0, "");
+        assert_eq!(rent.paid(), 1);
+        was_in_time
+    });
 }
 
 #[test]
@@ -288,37 +372,160 @@ fn a_restored_journal_pays_once_after_a_run_with_another_home() {
     assert_eq!(rent.paid(), 1);
 }
 
-#[test]
-fn a_paused_run_does_not_pay_what_a_copy_of_its_journal_has_paid_meanwhile() {
+/// A first run is paused while a copy of its journal pays, in a later period, and leaves so much.
+fn pause_beside_a_copy(left: u64) {
     let rent = Rent::new();
+    rent.leave(AMOUNT + left);
     let (folder, proxy) = (&rent.chain.folder, Withholder::before(&rent.api));
     let mut paused = folder.spawn(&Rent::command("j", &proxy.address), "paused.log");
     proxy.next();
     signal(paused.0.id().into(), Signal::STOP);
+    waitid(WaitId::Pid(Pid::from_child(&paused.0)), WaitIdOptions::STOPPED).unwrap();
     rent.shell("cp -a j copy");
     rent.outlast_transfers();
     rent.pay("copy", 0, "");
     rent.outlast_transfers();
     signal(paused.0.id().into(), Signal::CONT);
     eventually("the paused run ends", || {
-        proxy.held.try_iter().for_each(|transfer| rent.deliver(&transfer));
+        for transfer in proxy.held.try_iter() {
+            rent.deliver(&transfer);
+        }
         paused.0.try_wait().unwrap().is_some()
     });
     assert_eq!(rent.paid(), 1);
-    assert_eq!(paused.0.wait().unwrap().code(), Some(3));
-    assert!(folder.read("paused.log").contains("no record of it"), "{}", folder.read("paused.log"));
+    let (ended, log) = (paused.0.wait().unwrap(), folder.read("paused.log"));
+    assert!(ended.code() == Some(3) && log.contains("no record of it"), "{ended}: {log}");
+    assert_eq!(rent.outcome(), "undecided");
+}
+
+#[test]
+fn a_paused_run_does_not_pay_what_a_copy_of_its_journal_has_paid_meanwhile() {
+    pause_beside_a_copy(100 * AMOUNT);
+}
+
+#[test]
+fn a_paused_run_calls_no_line_unpaid_on_which_a_copy_has_spent_the_funds() {
+    pause_beside_a_copy(0);
 }
 
 #[test]
 fn a_restored_journal_calls_no_line_unpaid_that_may_still_be_paid() {
+    eventually("a run lacks funds while the lost transfer lives, and later calls the line unpaid", || {
+        let rent = Rent::new();
+        let (folder, command) = (&rent.chain.folder, Rent::command("j", &rent.api));
+        let lost: Transfer = serde_json::from_str(&rent.sign()).unwrap();
+        rent.shell("rm j/000001.step");
+        let counts = folder.json(&format!("{command} --dry-run"));
+        assert_eq!([&counts["undecided"], &counts["unpaid"], &counts["would_pay"]], [1, 0, 1]);
+        rent.leave(0);
+        let mut run = spawn_at_home(folder, &command);
+        eventually("the run finds no funds", || folder.read("log").contains("holds 0"));
+        let was_alive = rent.height() < lost.payment.expires;
+        assert_eq!(run.0.wait().unwrap().code(), Some(3), "{}", folder.read("log"));
+        assert!(rent.height() >= lost.payment.expires);
+        was_alive && folder.read("log").contains("0 undecided and 1 unpaid")
+    });
+}
+
+#[test]
+fn a_line_that_validators_always_decline_ends_unpaid() {
+    let rent = Rent::with(WINDOW, "--max-accounts 1 --least-balance 100");
+    eventually("the line is called unpaid", || {
+        rent.pay("j", 3, "too_many_accounts");
+        rent.outcome() == "unpaid"
+    });
+    assert_eq!(rent.paid(), 0);
+}
+
+#[test]
+fn an_old_height_does_not_end_a_search_early() {
     let rent = Rent::new();
-    let (folder, api) = (&rent.chain.folder, &rent.api);
-    let lost: Transfer = serde_json::from_str(&rent.sign()).unwrap();
+    rent.leave(AMOUNT);
+    let stale = rent.stale_proxy();
+    rent.sign();
+    rent.shell("mkdir backup && cp j/000000.step backup");
+    rent.outlast_transfers();
+    rent.pay("j", 0, "");
+    rent.shell("rm -r j && mv backup j");
+    rent.pay_at(&stale, "j", 3, "no record of it");
+    assert_eq!((&*rent.outcome(), rent.paid()), ("undecided", 1));
+}
+
+#[test]
+fn an_old_height_does_not_give_a_payout_the_receipt_of_an_earlier_one() {
+    let rent = Rent::with_reference();
+    let stale = rent.stale_proxy();
+    // A node is asked for a barrier only beside a block of over two seconds.
+    let later = rent.height() + 30;
+    eventually("blocks are made", || rent.height() > later);
+    rent.pay_at(&stale, "january", 0, "");
+    rent.pay_at(&stale, "february", 0, "");
+    assert_eq!(rent.paid(), 2);
+}
+
+#[test]
+fn a_line_that_is_to_be_paid_once_more_still_is_after_a_kill() {
+    eventually("the line is signed again in the period that paid it", || {
+        let rent = Rent::with_reference();
+        let first = rent.sign();
+        rent.pay("j", 0, "");
+        rent.shell("mv j old && mkdir j && cp old/000000.step j");
+        let again = rent.sign_with("--restored no");
+        rent.pay("j --restored no", 0, "");
+        assert_eq!(rent.paid(), 2);
+        again == first
+    });
+}
+
+#[test]
+fn a_journal_that_is_moved_and_then_lost_pays_no_line_again() {
+    let rent = Rent::new();
+    rent.sign();
+    rent.shell("mv j moved");
+    rent.pay("moved", 0, "");
+    rent.shell("rm -r moved");
+    rent.pay("moved", 3, "lost its steps");
+    // The receipts may be an earlier payout's, if the note is too.
+    rent.pay("moved --restored yes", 0, "dated 20");
+    assert_eq!(rent.paid(), 1);
+}
+
+#[test]
+fn a_search_waits_out_a_stall_but_not_a_block_that_is_gone() {
+    let rent = Rent::new();
+    rent.sign();
     rent.shell("rm j/000001.step");
-    let other = account_key(102).address();
-    folder.ok(&format!("transfer --key shop.key --to {other} --amount 500000 --api {api}"));
-    rent.pay("j", 3, "0 undecided and 1 unpaid");
-    assert!(rent.height() >= lost.payment.expires);
+    let later = rent.height() + 4;
+    eventually("blocks are made", || rent.height() > later);
+    let pruned = proxy(&rent.api, |it| problem(404, "not_found").filter(|_| it.contains("transfers=true")));
+    rent.pay_at(&pruned, "j", 3, "Name a follower");
+    let searches = Mutex::new(0);
+    let stalled = proxy(&rent.api, move |request| {
+        let mut searches = searches.lock().unwrap();
+        *searches += usize::from(request.contains("transfers=true"));
+        problem(404, "not_found").filter(|_| (1..20).contains(&*searches))
+    });
+    rent.pay_at(&stalled, "j", 0, "");
+    assert_eq!(rent.paid(), 1);
+}
+
+#[test]
+fn a_search_that_the_chain_outruns_stops_and_says_so() {
+    let rent = Rent::with(8, "");
+    rent.sign();
+    rent.shell("rm j/000001.step");
+    rent.outlast_transfers();
+    let (api, due) = (rent.api.clone(), Mutex::new(HashMap::new()));
+    let slow = proxy(&rent.api, move |request| {
+        let height = || serde_json::from_str::<tidewater_api::Status>(&status(&api)).unwrap().height;
+        if request.contains("transfers=true") {
+            let due = *due.lock().unwrap().entry(request.to_owned()).or_insert_with(|| height() + 12);
+            eventually("a period passes", || height() > due);
+        }
+        None
+    });
+    rent.pay_at(&slow, "j", 3, "more slowly than the chain");
+    assert_eq!(rent.outcome(), "undecided");
 }
 
 #[test]
@@ -397,6 +604,14 @@ fn a_journal_that_has_lost_every_step_pays_no_line_again() {
     assert_eq!(lost.folder.read("journal/results.csv").matches(",paid,").count(), 2);
     lost.remove("journal");
     assert_eq!(lost.pay("journal --restored no"), (0, 4));
+}
+
+#[test]
+fn a_lost_journal_without_its_key_does_not_claim_that_nothing_was_sent() {
+    let lost = LostJournal::new();
+    fs::remove_file(lost.folder.path("alice.key")).unwrap();
+    assert_eq!(lost.pay("journal"), (3, 2));
+    assert_eq!(lost.pay("new"), (1, 2));
 }
 
 #[test]
