@@ -142,9 +142,38 @@ Less serious: a dry run counts a lost step's live transfer as unpaid, a stall du
 The deleted test was obsolete, and the two replacements are as strict about paying twice. The test of the paused run goes through the first fault, and does not read the results.
 The eleven tests ran nine times beside 8 to 40 busy loops on one or two cores. That test failed once, because its paused run ended by a signal, with the line paid once. The cause was not found, and 32 more runs did not show it.
 
+## The mends after that review
+
+| fault | the mend | turned down |
+|---|---|---|
+| A paid line was called `unpaid` | One rule for every run. When funds, a decline or three expiries stop it, it searches to the end of the latest period that any copy can have signed for, takes the height again, and calls lines `unpaid` only if no later period has opened. After any other end they are `undecided`, and so in a dry run of a journal that has begun | To search to the end of the period in which the wait began. A pause during the wait would bring the fault back |
+| An old height ended a search, or began a payout | `Client::current_height` is at least a read barrier's height, with a proof. Both use it | The balance's height as it comes, which a liar could raise |
+| A declined line was never `unpaid` | The run waits for that transfer's expiry, and does not sign the line again | To keep the decline in the journal, where a node's word would outlive its cause |
+| `--restored no` was forgotten | Each step holds the height up to which the user has disowned equal payments. That is format 4 | |
+| A moved journal had no note | A run notes its journal under the present name, if no note is there | |
+| Status 1 for a lost journal with no key | Half of a note's name follows from the journal's path alone | |
+| An earlier payout's note | It cannot be told from this one's. The run prints the height and date of the first receipt that it finds | |
+| A search never ended | It stops, and says why, once its backlog has failed to shrink three times. At 2 kB/s that took about 110 s | |
+| A stall brought the advice `--restored no` | A search waits as long as a batch does. Only a block that nodes refuse while the chain is past it brings that advice | |
+
+The price: a declined line holds the run until its period ends, where it stopped at once. The verdict must fit in the margin after a period's end, and a run that misses three leaves the lines `undecided`. A refill during that wait takes another run.
+
+Nine tests are new, and two are extended. Ten of those failed on the old program, and the one of the slow search did not end. The review's cases were run again on the new program, with no wrong result but for the earlier payout's note.
+In its cases of an old height, the silence begins at the first balance, which now comes after the search. So `an_old_height_does_not_end_a_search_early` is the evidence there. The scenario `payouts` ran once, unchanged, and broke nothing.
+The twenty tests passed eleven times of eleven, beside 8 to 40 busy loops on one to four cores.
+
+| changed test | why |
+|---|---|
+| `a_paused_run_does_not_pay_…` | It now reads the results, waits until the run has stopped, and prints its status and log |
+| `…_with_a_line_that_is_still_on_its_way` and `…_calls_no_line_unpaid_that_may_still_be_paid` | On a slow machine the lost transfer could expire first. They then start over on a new chain, and each try keeps the assertions on payments and heights. The second also starts over if the line stays `undecided` |
+
+The paused run's one death by a signal is still unexplained. The old program went through the same steps 228 times, and always gave status 3. A hang-up of an orphaned group would have ended the test's own process too,
+SIGINT and SIGTERM are handled before anything is sent, and the kernel logged no kill for memory. A kill from outside by a reused process id would fit, but nothing shows it.
+
 ## What is open
 
-- `unpaid` in a restored journal's results needs a current height. Nodes that all show an old one, with a made-up barrier, could have a line called so while a lost step's transfer lives. `pay` itself would not pay it twice.
+- With no node that has the whole blocks, many expired lines are still settled about one for each run. The message now names the blocks.
+- `unpaid` needs a current height. Nodes that all show an old one, with a made-up barrier, could have a line called so while a lost step's transfer lives. `pay` itself would not pay it twice.
 - Power cuts are reasoned about, and were not tested. Nor were two grids that agree by chance, except through `--restored no`.
 - The search saves no progress, and reads every block of the pause. A payout that outlasts its first 150 blocks reads every block of its own run. Neither was timed on full blocks.
 - After the first period a transfer lives for up to a whole window, so on a chain with a long one, a declined line stays undecided for longer.
