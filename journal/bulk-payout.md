@@ -170,6 +170,25 @@ The twenty tests passed eleven times of eleven, beside 8 to 40 busy loops on one
 The paused run's one death by a signal is still unexplained. The old program went through the same steps 228 times, and always gave status 3. A hang-up of an orphaned group would have ended the test's own process too,
 SIGINT and SIGTERM are handled before anything is sent, and the kernel logged no kill for memory. A kill from outside by a reused process id would fit, but nothing shows it.
 
+## A review of those mends
+
+A model that wrote none of it read ad3464dd, and ran 34 cases on chains of its own, ten of them twice. No journal that had its step 0 paid a line twice, and with honest nodes no `paid` or `unpaid` was wrong.
+A fresh payout of 1 or 10,000 lines was about as quick as before, also under protocol 1 or with one of four nodes down. With one of two silent or cut off it took about 1.2 s longer. A follower alone served too. Each row below was reproduced.
+
+| fault | steps |
+|---|---|
+| A lost journal pays again, with status 0, though its note is there | Its file was sorted. The note is found by the lines in their order. The guide now says so |
+| A decline that has passed holds a run for 60 s, and ends it with status 3 | A line under the least balance comes before the line that opens its account, or the sender is refilled during the wait. The transfer is not sent again until it has expired. Two runs took 1 s before |
+| A dry run says "Would pay 0 of 100 lines", and the run then pays 100 | Kill a run after it has signed. Signed lines are left out of the total and of the check of funds |
+| A restored journal calls a paid line `unpaid` | Its only node gives an old status and an old barrier. An honest second node prevents it. It is now a known issue |
+| A mistyped file gives status 3, and "lost its steps" | Last month's finished journal of that name was deleted |
+
+With one of two nodes silent or cut off, a run that lacked funds missed the first margin, and took 162 s.
+
+The changed tests are as strict about payments. Each try of one that starts over keeps those assertions, and no try begins after 120 s. But a program that reaches `unpaid` only now and then would pass.
+The twenty tests ran six times, beside up to 30 busy loops on one core. `an_old_height_does_not_give_…` failed once, on its proxy's refusal of a barrier. That proxy refuses any that does not follow a status, and the client repeats a request after a second's silence.
+`a_search_that_the_chain_outruns_…` must kill a run within about six blocks, or it removes a step from the middle. That is reasoned: it passed 77 runs of 77 beside up to 120 busy loops.
+
 ## What is open
 
 - With no node that has the whole blocks, many expired lines are still settled about one for each run. The message now names the blocks.
