@@ -198,3 +198,14 @@ The twenty tests ran six times, beside up to 30 busy loops on one core. `an_old_
 - After the first period a transfer lives for up to a whole window, so on a chain with a long one, a declined line stays undecided for longer.
 - After a late restart, many expired lines wait for the window's blocks to be read, and each batch reads them for itself.
 - TypeScript signs in JavaScript. To sign a transfer and check it for sending took 5.4 to 6.6 ms of processor, with two checks of the signature. One check made that 3.4 to 4.2, and none for its own `Account` 2.1 to 2.3 (three alternating runs of 500, in Node.js). Any other signer is still checked once.
+
+## Mends after that review
+
+| fault | the mend, and its price |
+|---|---|
+| A lost journal with a sorted file | A journal without steps is refused if any payout is noted under its name, whatever the lines, key or chain. A hash that ignores order would still miss an edited file. So a deleted journal's name cannot be used again without `--restored no`, and the mistyped file's status 3 is now that same refusal |
+| A decline that has passed | The same signed transfer is sent again, after 1 slot and at most 16, until it is paid or has expired. A paid line shows no reason |
+| The dry run | It also gives the number and the total of the signed lines. Their funds are not checked, for they may be paid |
+| The two tests that could fail by chance | A repeated barrier fares as the first did, and every step but step 0 is removed |
+
+Nodes that all lie about the height remain a known issue. A check of the last block's date would narrow that, but would trust the user's clock.

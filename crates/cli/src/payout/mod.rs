@@ -9,7 +9,7 @@ mod results;
 use std::cell::{Cell, RefCell};
 use std::collections::HashMap;
 use std::path::PathBuf;
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, anyhow};
 use futures_util::{StreamExt, stream};
@@ -32,6 +32,8 @@ use crate::{block_on, keys};
 
 /// In how many periods one run tries what keeps failing.
 const ROUNDS: usize = 3;
+/// Between two tries of a declined transfer.
+const LONGEST_PAUSE_SLOTS: u32 = 16;
 
 /// Pay every line of a CSV file, exactly once
 ///
@@ -122,13 +124,19 @@ impl Payout {
         if self.dry_run { self.rehearse(out, &run).await } else { self.finish(out, &run).await }
     }
 
-    /// A journal without steps is new, unless the user or the copy of its step 0 says that it has lost them.
+    /// A journal without steps is new, unless the user or a note under its name says that it has lost them.
     fn open_journal(&self, plan: Plan, rows: usize) -> Result<Journal> {
         let (folder, open) = (&self.journal, if self.dry_run { Journal::read } else { Journal::open });
         if Journal::may_have_begun(folder) {
             return open(folder, plan, rows);
         }
         let lost = match (self.restored, Journal::remains(folder, &plan)) {
+            (None | Some(Restored::Yes), None) if Journal::is_name_noted(folder) => Err(anyhow!(
+                "a payout was begun under {}, which has since lost its steps. It had other lines, another order, another \
+                 key or another chain.\nTo finish it, give its file as it was, with `--restored yes`. For a new payout, \
+                 give the journal a new name.",
+                folder.display()
+            )),
             (Some(Restored::No), _) | (None, None) => return open(folder, plan, rows),
             (Some(Restored::Yes), Some(remains)) => {
                 open(folder, plan, rows).and_then(|it| it.recover(&remains))
@@ -155,16 +163,25 @@ impl Payout {
         let with_fees = if fees > 0 { format!(" and {fees} in fees") } else { String::new() };
         // It does not wait for what a lost step may have signed.
         let (to_pay, unpaid) = (free.len(), if run.journal.borrow().has_begun() { 0 } else { lines });
-        let undecided = lines - paid - unpaid;
+        let (undecided, signed) = (lines - paid - unpaid, run.places(is_signed));
+        let (to_resend, signed_total) = (signed.len(), checks::total(run.rows_at(&signed)));
+        let resending = match to_resend {
+            0 => String::new(),
+            _ => format!(
+                "It would also finish {to_resend} signed lines, {signed_total} in all. They may be paid already, so their \
+                 funds are not checked.\n"
+            ),
+        };
         run.bar.finish_and_clear();
         out.show(
             &format!(
                 "Would pay {to_pay} of {lines} lines, {total} in all{with_fees}, from a balance of {balance}.\n\
-                 Already paid: {paid}. Undecided: {undecided}. This run sent nothing."
+                 {resending}Already paid: {paid}. Undecided: {undecided}. This run sent nothing."
             ),
             &json!({
                 "lines": lines, "paid": paid, "undecided": undecided, "unpaid": unpaid, "would_pay": to_pay,
                 "would_pay_total": total.to_string(), "fees": fees.to_string(), "balance": balance.to_string(),
+                "signed": to_resend, "signed_total": signed_total.to_string(),
             }),
         )
     }
@@ -332,21 +349,32 @@ impl Run {
         failure.into_inner().map_or(Ok(()), Err)
     }
 
-    /// Settles these signed rows. A decline proves nothing, so a declined transfer is seen through to its expiry.
+    /// Settles these signed rows. A decline proves nothing, and its cause may pass. So a declined transfer is sent again until it
+    /// is paid or has expired.
     async fn send(&self, places: &[usize]) -> Result<()> {
-        let Err(error) = self.submit(places).await else { return Ok(()) };
-        if !matches!(error.downcast_ref(), Some(Failure::Unfinished { reason: Some(_), .. })) {
-            return Err(error);
+        let (began, mut open, mut pause) = (Instant::now(), places.to_vec(), 1);
+        while let Err(error) = self.submit(&open).await {
+            let is_decline =
+                matches!(error.downcast_ref(), Some(Failure::Unfinished { reason: Some(_), .. }));
+            if !is_decline || began.elapsed() >= self.patience {
+                return Err(error);
+            }
+            let signed = |&place: &usize| match self.journal.borrow().states()[place] {
+                State::Signed(expires) => Some((place, expires)),
+                _ => None,
+            };
+            let expiries: Vec<_>;
+            (open, expiries) = open.iter().filter_map(signed).unzip();
+            let last = expiries.into_iter().max().unwrap_or_default();
+            if pause == 1 {
+                note(&format!("{error:#}\nSending it again until it expires, at height {last}."));
+            }
+            if timeout(self.client.chain().slot_time() * pause, self.outlast(last)).await.is_ok() {
+                return self.submit(&open).await;
+            }
+            pause = (pause * 2).min(LONGEST_PAUSE_SLOTS);
         }
-        let signed = |&place: &usize| match self.journal.borrow().states()[place] {
-            State::Signed(expires) => Some((place, expires)),
-            _ => None,
-        };
-        let (open, expiries): (Vec<_>, Vec<_>) = places.iter().filter_map(signed).unzip();
-        let last = expiries.into_iter().max().unwrap_or_default();
-        note(&format!("{error:#}\nWaiting for it to expire, at height {last}."));
-        timeout(self.patience, self.outlast(last)).await.map_err(|_| error)?;
-        self.submit(&open).await
+        Ok(())
     }
 
     /// Waits until the chain is proven to be past `last`.

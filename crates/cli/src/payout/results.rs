@@ -7,8 +7,8 @@ use anyhow::{Context, Result};
 use tidewater_api::Code;
 use tidewater_chain::Domain;
 
-use super::Run;
 use super::journal::{State, receipts_name};
+use super::{Run, is_paid};
 use crate::table::reference_cell;
 
 const COLUMNS: [&str; 10] = [
@@ -47,7 +47,7 @@ pub(super) fn write(path: &Path, run: &Run) -> Result<()> {
                 row.amount.to_string(),
                 row.reference.as_ref().map(reference_cell).unwrap_or_default(),
                 outcome.to_owned(),
-                reasons.get(&place).map(Code::to_string).unwrap_or_default(),
+                reasons.get(&place).filter(|_| !is_paid(state)).map(Code::to_string).unwrap_or_default(),
                 payment.map(|it| Domain::Transfer.hash(&chain_id, &it).to_string()).unwrap_or_default(),
             ];
             table.write_record(cells.iter().chain(&receipt))?;

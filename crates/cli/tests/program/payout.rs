@@ -6,6 +6,7 @@ use std::io::{self, Read, Write};
 use std::net::{Shutdown, TcpListener, TcpStream};
 use std::os::unix::fs::PermissionsExt;
 use std::process::Stdio;
+use std::sync::atomic::{AtomicBool, Ordering};
 use std::sync::{Arc, Mutex, mpsc};
 use std::thread;
 use std::time::Duration;
@@ -306,21 +307,28 @@ impl Rent {
     /// A proxy that gives current balances, but shows the height of this moment for ever, and no barrier beside that. So does a
     /// node that is cut off, beside one that falls silent after each balance.
     fn stale_proxy(&self) -> String {
-        let (old, previous) = (status(&self.api), Mutex::new(String::new()));
+        let (old, follows_status) = (status(&self.api), Mutex::new(false));
         // Once that block is old, its proof stays the same.
         let later = self.height() + 4;
         eventually("blocks are made", || self.height() > later);
         proxy(&self.api, move |request| {
-            let previous = std::mem::replace(&mut *previous.lock().unwrap(), request.to_owned());
-            match request.contains("/v1/barrier") && !previous.contains("/v1/status") {
-                true => problem(404, "not_found"),
-                false => request.contains("/v1/status").then(|| (200, old.clone())),
+            let mut follows_status = follows_status.lock().unwrap();
+            // A slow request for a barrier is repeated, and must fare as the first did.
+            if request.contains("/v1/barrier") {
+                return problem(404, "not_found").filter(|_| !*follows_status);
             }
+            *follows_status = request.contains("/v1/status");
+            follows_status.then(|| (200, old.clone()))
         })
     }
 
     fn shell(&self, line: &str) {
         self.chain.each(0..1, line);
+    }
+
+    /// A run that was killed late has written more than one other.
+    fn keep_only_step_0(&self) {
+        self.shell("find j -name '*.step' ! -name 000000.step -delete");
     }
 
     fn height(&self) -> u64 {
@@ -344,7 +352,7 @@ fn a_restored_journal_pays_once_with_a_line_that_is_still_on_its_way() {
     eventually("the lost transfer arrives before it expires", || {
         let rent = Rent::new();
         let lost = rent.sign();
-        rent.shell("rm j/000001.step");
+        rent.keep_only_step_0();
         // A run that signed by the chain's height would now make another transfer.
         let later = rent.height() + 4;
         eventually("blocks are made", || rent.height() > later);
@@ -414,7 +422,7 @@ fn a_restored_journal_calls_no_line_unpaid_that_may_still_be_paid() {
         let rent = Rent::new();
         let (folder, command) = (&rent.chain.folder, Rent::command("j", &rent.api));
         let lost: Transfer = serde_json::from_str(&rent.sign()).unwrap();
-        rent.shell("rm j/000001.step");
+        rent.keep_only_step_0();
         let counts = folder.json(&format!("{command} --dry-run"));
         assert_eq!([&counts["undecided"], &counts["unpaid"], &counts["would_pay"]], [1, 0, 1]);
         rent.leave(0);
@@ -435,6 +443,30 @@ fn a_line_that_validators_always_decline_ends_unpaid() {
         rent.outcome() == "unpaid"
     });
     assert_eq!(rent.paid(), 0);
+}
+
+#[test]
+fn a_line_whose_decline_passes_is_paid_by_the_same_run() {
+    // No transfer expires while this test runs.
+    let rent = Rent::with(4096, "");
+    let is_first = AtomicBool::new(true);
+    let declining = proxy(&rent.api, move |request| {
+        let declines = request.starts_with("POST") && is_first.swap(false, Ordering::Relaxed);
+        let line = r#"{"type":"rejected","line":1,"code":"insufficient_funds"}"#;
+        declines.then(|| (200, format!("{line}\n")))
+    });
+    rent.pay_at(&declining, "j", 0, "Sending it again");
+    assert!(rent.chain.folder.read("j/results.csv").contains(",paid,,"));
+    assert_eq!(rent.paid(), 1);
+}
+
+#[test]
+fn a_dry_run_counts_the_lines_that_are_signed() {
+    let rent = Rent::with(4096, "");
+    rent.sign();
+    let counts = rent.chain.folder.json(&format!("{} --dry-run", Rent::command("j", &rent.api)));
+    assert_eq!([&counts["signed"], &counts["would_pay"]], [1, 0]);
+    assert_eq!(counts["signed_total"], AMOUNT.to_string());
 }
 
 #[test]
@@ -494,7 +526,7 @@ fn a_journal_that_is_moved_and_then_lost_pays_no_line_again() {
 fn a_search_waits_out_a_stall_but_not_a_block_that_is_gone() {
     let rent = Rent::new();
     rent.sign();
-    rent.shell("rm j/000001.step");
+    rent.keep_only_step_0();
     let later = rent.height() + 4;
     eventually("blocks are made", || rent.height() > later);
     let pruned = proxy(&rent.api, |it| problem(404, "not_found").filter(|_| it.contains("transfers=true")));
@@ -513,7 +545,7 @@ fn a_search_waits_out_a_stall_but_not_a_block_that_is_gone() {
 fn a_search_that_the_chain_outruns_stops_and_says_so() {
     let rent = Rent::with(8, "");
     rent.sign();
-    rent.shell("rm j/000001.step");
+    rent.keep_only_step_0();
     rent.outlast_transfers();
     let (api, due) = (rent.api.clone(), Mutex::new(HashMap::new()));
     let slow = proxy(&rent.api, move |request| {
@@ -604,6 +636,18 @@ fn a_journal_that_has_lost_every_step_pays_no_line_again() {
     assert_eq!(lost.folder.read("journal/results.csv").matches(",paid,").count(), 2);
     lost.remove("journal");
     assert_eq!(lost.pay("journal --restored no"), (0, 4));
+}
+
+#[test]
+fn a_lost_journal_pays_no_line_again_from_a_file_that_was_sorted_or_edited() {
+    let (lost, shop) = (LostJournal::new(), account_key(101).address());
+    for lines in [format!("{shop},{AMOUNT},\n{shop},{AMOUNT},May\n"), format!("{shop},{AMOUNT},May\n")] {
+        lost.folder.write("rent.csv", lines);
+        for options in ["", "--dry-run", "--restored yes"] {
+            assert_eq!(lost.pay(&format!("journal {options}")), (3, 2));
+        }
+    }
+    assert_eq!(lost.pay("june"), (0, 3));
 }
 
 #[test]
