@@ -209,3 +209,7 @@ The twenty tests ran six times, beside up to 30 busy loops on one core. `an_old_
 | The two tests that could fail by chance | A repeated barrier fares as the first did, and every step but step 0 is removed |
 
 Nodes that all lie about the height remain a known issue. A check of the last block's date would narrow that, but would trust the user's clock.
+
+A model that wrote none of these mends read them, and ran nothing. It found no wrong result, and the two changed helpers as strict as before. The refusal now also names the sender's statement, for a file that can no longer be had.
+It left four remarks open. A signed line that needs an unsigned one to open its account still waits for its expiry in a resumed run. A dry run can pass though signed lines will take the funds.
+`an_old_height_does_not_end_a_search_early` fails only if both `catch_up` and `prove_unpaid` take an old height. And the tests of a passing decline and of the dry run would fail after a pause of 8 to 15 s.

@@ -132,9 +132,9 @@ impl Payout {
         }
         let lost = match (self.restored, Journal::remains(folder, &plan)) {
             (None | Some(Restored::Yes), None) if Journal::is_name_noted(folder) => Err(anyhow!(
-                "a payout was begun under {}, which has since lost its steps. It had other lines, another order, another \
-                 key or another chain.\nTo finish it, give its file as it was, with `--restored yes`. For a new payout, \
-                 give the journal a new name.",
+                "a payout was begun under {}, which has since lost its steps, and its note does not fit these lines, their \
+                 order, this key or this chain.\nTo finish it, give its file as it was, with `--restored yes`, or pay only \
+                 the lines that the sender's statement lacks, under a new journal. A new payout needs a new journal too.",
                 folder.display()
             )),
             (Some(Restored::No), _) | (None, None) => return open(folder, plan, rows),

@@ -447,8 +447,7 @@ fn a_line_that_validators_always_decline_ends_unpaid() {
 
 #[test]
 fn a_line_whose_decline_passes_is_paid_by_the_same_run() {
-    // No transfer expires while this test runs.
-    let rent = Rent::with(4096, "");
+    let rent = Rent::new();
     let is_first = AtomicBool::new(true);
     let declining = proxy(&rent.api, move |request| {
         let declines = request.starts_with("POST") && is_first.swap(false, Ordering::Relaxed);
@@ -462,7 +461,7 @@ fn a_line_whose_decline_passes_is_paid_by_the_same_run() {
 
 #[test]
 fn a_dry_run_counts_the_lines_that_are_signed() {
-    let rent = Rent::with(4096, "");
+    let rent = Rent::new();
     rent.sign();
     let counts = rent.chain.folder.json(&format!("{} --dry-run", Rent::command("j", &rent.api)));
     assert_eq!([&counts["signed"], &counts["would_pay"]], [1, 0]);
@@ -565,7 +564,8 @@ fn a_journal_that_was_lost_before_it_signed_pays_nothing_after_its_successor_und
     let rent = Rent::new();
     rent.sign();
     // As a kill just after step 0 leaves them.
-    rent.shell("rm -r j/000001.step home && mv j old");
+    rent.keep_only_step_0();
+    rent.shell("rm -r home && mv j old");
     rent.pay("j", 0, "");
     rent.pay("old", 3, "another journal has begun");
     assert_eq!(rent.paid(), 1);
@@ -647,6 +647,7 @@ fn a_lost_journal_pays_no_line_again_from_a_file_that_was_sorted_or_edited() {
             assert_eq!(lost.pay(&format!("journal {options}")), (3, 2));
         }
     }
+    // The file itself was not at fault.
     assert_eq!(lost.pay("june"), (0, 3));
 }
 
