@@ -79,3 +79,9 @@ The 429 in `a_crowd_that_downloads_...` did not come again in 49 runs, so it is 
 - No upper bound on the proxy's timeout is checked, but for its text.
 - An old node may say 503 for any of its last blocks since the change was sent. Which certificates it has missed cannot be seen from outside.
 - `the_runs_go_on_...` and `a_raised_block_limit_...` have more room, and still use real time. The lab's other runs, any single request in the node's tests, and its `one_who_floods_the_archive_...` are as they were.
+
+## One that raced no clock
+
+The server's `connections_that_read_nothing_...` failed once in 95 runs under load. The first guesses were a late count and the write timeout, but load had nothing to do with it.
+An origin is 16 bits of a hash with a random key, and the test has 26 addresses. It failed 9 of 5,000 runs, and in all nine two addresses shared an origin. The test now picks addresses whose origins differ, and failed 0 of 5,000.
+The product is unchanged: two addresses that share an origin count as one.
