@@ -95,9 +95,11 @@ class Merchants(Reads):
         (folder / "key").write_text(self.secret().hex() + "\n")
         self.note("payout", receiver=receiver, amounts=[amount for amount, _ in lines])
 
+        named: list[str] = []
+
         def pay(file: str, *more: object, api: str = "", kill_after_s: float | None = None) -> tuple[int, str]:
             words = [folder / file, "--key", folder / "key", "--journal", folder / "journal", "--api", api or self.some_apis()]
-            outcome: tuple[int, str] = self.run(self.program, "pay", *words, *more, kill_after_s=kill_after_s)
+            outcome: tuple[int, str] = self.run(self.program, "pay", *words, *named, *more, kill_after_s=kill_after_s)
             return outcome
 
         def record(status: int, text: str, is_last: bool, has_table: bool = True) -> None:
@@ -107,6 +109,10 @@ class Merchants(Reads):
             if not self.over.is_set():
                 self.note("payout-run", receiver=receiver, status=status, text=text[-200:], is_last=is_last, height=self.height, rows=table if has_table else None)
 
+        status, text = pay("lines.csv", "--dry-run", "--json")
+        if status != 0:
+            return record(status, text, is_last=status == 1)
+        named += ["--id", json.loads(text.splitlines()[-1])["id"]]
         if random.random() < 0.5:
             status, text = pay("lines.csv", api=f"{HOARDER[0]}:{HOARDER[1]}", kill_after_s=3)
             record(status, text, is_last=status == 1)

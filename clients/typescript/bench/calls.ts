@@ -45,11 +45,14 @@ const run = (program: string, line: string, cwd = "."): string =>
   }).trim();
 const read = (name: string): string => readFileSync(join(folder, name), "utf8");
 const write = (name: string, text: string): void => writeFileSync(join(folder, name), text);
+const withId = (pay: string): string =>
+  `${pay} --id ${JSON.parse(run("tidewater", `${pay} --dry-run --json`, "live")).id}`;
 
 function timeProgram(call: string, runs: number, line: (run: number) => string, cwd?: string): void {
   for (let each = 0; each < runs; each++) {
+    const words = line(each);
     const began = performance.now();
-    run("tidewater", line(each), cwd);
+    run("tidewater", words, cwd);
     note("`tidewater`", [[call, performance.now() - began]]);
   }
 }
@@ -106,7 +109,7 @@ async function listed(chainId: string, payer: string, receivers: string[]): Prom
   await startNode(`follow --data-dir follower --api ${new URL(FOLLOWER).host} --sources ${API}`, FOLLOWER);
   const statement = `statement ${payer} --api ${FOLLOWER}`;
   const from = JSON.parse(run("tidewater", `balance ${payer} --json`, "live")).height + 1;
-  run("tidewater", "pay lines.csv --key payer.key --journal watched", "live");
+  run("tidewater", withId("pay lines.csv --key payer.key --journal watched"), "live");
   timeProgram("a statement's newest 10", 3, () => `${statement} --newest 10`, "live");
   timeProgram("find one among 10,000", 3, () => `${statement} --from ${from} --reference none`, "live");
   for (const count of [100, 10_000]) {
@@ -160,7 +163,7 @@ async function live(): Promise<void> {
     timeProgram(
       `pay ${count.toLocaleString("en")}`,
       3,
-      (run) => `pay lines.csv --key payer.key --journal ${count}-${run}`,
+      (run) => withId(`pay lines.csv --key payer.key --journal ${count}-${run}`),
       "live",
     );
   }

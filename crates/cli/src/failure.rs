@@ -16,6 +16,9 @@ pub(crate) enum Failure {
     /// pay again.
     #[error("{words}")]
     Unfinished { words: String, reason: Option<Code> },
+    /// The command lacks an argument. That says nothing about earlier runs.
+    #[error("{0}")]
+    Usage(String),
 }
 
 impl Failure {
@@ -40,6 +43,7 @@ fn expiry(height: Height, reason: Option<Code>) -> String {
 
 pub(crate) fn exit_status(error: &anyhow::Error) -> ExitCode {
     match error.downcast_ref() {
+        Some(Failure::Usage(_)) => ExitCode::from(2),
         Some(Failure::Unfinished { .. }) => ExitCode::from(3),
         _ if error.is::<tidewater_node::SecondCopy>() => ExitCode::from(4),
         _ => ExitCode::FAILURE,

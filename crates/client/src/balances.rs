@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use tidewater_api::{Account, Code};
+use tidewater_api::{Account, Code, MoneyStatus};
 use tidewater_chain::{Address, BalanceProof, Height, ProofError};
 use tokio::time::{Instant, sleep};
 
@@ -41,6 +41,19 @@ impl Client {
             self.serving(validator).await?;
             self.balance_from(validator, address, min_height).await
         });
+        answer.await.map_err(Error::Unanswered)
+    }
+
+    /// The supply and the number of accounts, on one validator's word, as of `min_height` or later.
+    pub async fn money_since(&self, min_height: Height) -> Result<MoneyStatus, Error> {
+        let question = async |validator| match self.serving(validator).await? {
+            status if status.height < min_height => {
+                Err(Fault::Behind { height: status.height, wanted: min_height })
+            }
+            status => status.money.ok_or(Fault::Outdated),
+        };
+        let answer =
+            self.roster.ask(&self.timing, |validator| self.timing.persist(move || question(validator)));
         answer.await.map_err(Error::Unanswered)
     }
 

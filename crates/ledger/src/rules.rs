@@ -45,7 +45,7 @@ pub enum Rejection {
 
 /// What all accounts come to.
 #[derive(Debug, Clone, Copy)]
-pub(crate) struct Totals {
+pub struct Totals {
     /// The sum of all balances and of `fees`. As it fits, so does any part of it.
     pub(crate) supply: u64,
     /// How many hold money.
@@ -55,9 +55,19 @@ pub(crate) struct Totals {
 }
 
 impl Totals {
+    /// Those of this `supply` in so many `accounts`, at the start of a block.
+    pub fn new(supply: u64, accounts: u64) -> Self {
+        Self { supply, accounts, fees: 0 }
+    }
+
+    /// How many accounts hold money.
+    pub fn accounts(&self) -> u64 {
+        self.accounts
+    }
+
     /// Counts `payment` between a sender and a receiver that hold these sums, and returns what it leaves them. An error changes nothing.
     #[inline]
-    pub(crate) fn pay(
+    pub fn pay(
         &mut self,
         money: &Money,
         payment: &Payment,

@@ -1,22 +1,29 @@
 //! What is checked before a payout signs anything.
 
-use std::collections::{HashMap, HashSet};
+use std::cmp::Reverse;
+use std::collections::HashMap;
 
-use anyhow::{Result, bail, ensure};
+use anyhow::{Result, anyhow, bail, ensure};
 use futures_util::{StreamExt, TryStreamExt, stream};
 use tidewater_api::Account;
-use tidewater_chain::{Address, Money};
+use tidewater_chain::{Address, Money, Payment, Reference};
 use tidewater_client::Client;
+use tidewater_ledger::{Rejection, Totals};
 
 use crate::table::Row;
 
 /// How many receivers' balances are asked for at once.
 const LOOK_UPS: usize = 16;
 
-/// The most that so many transfers from `sender` cost in fees. A payout can outlast a change that has been announced.
+/// The rules of money now, and after every change that has been announced. A payout can outlast one.
+fn rules(client: &Client, sender: &Account) -> [Money; 2] {
+    [sender.height.saturating_add(1), u64::MAX].map(|height| Money::clone(client.chain().money_at(height)))
+}
+
+/// The most that so many transfers from `sender` cost in fees.
 pub(super) fn fees(client: &Client, sender: &Account, transfers: usize) -> u128 {
-    let fee_at = |height| client.chain().money_at(height).fee_from(&sender.address);
-    transfers as u128 * u128::from(fee_at(sender.height + 1).max(fee_at(u64::MAX)))
+    let [present, coming] = rules(client, sender).map(|money| money.fee_from(&sender.address));
+    transfers as u128 * u128::from(present.max(coming))
 }
 
 /// What the receivers of `rows` get.
@@ -48,47 +55,142 @@ pub(super) fn check_rows(rows: &[Row], sender: Address) -> Result<()> {
     Ok(())
 }
 
-/// Checks that the balances allow all of `rows`, on a node's word, and gives the sender's.
-pub(super) async fn check_funds(client: &Client, sender: Address, rows: &[&Row]) -> Result<Account> {
-    let (account, total) = (client.balance(&sender).await?, total(rows.iter().copied()));
-    let money = client.chain().money_at(account.height + 1);
-    if !money.is_issuer(&sender) {
-        check_sender(&account, total + fees(client, &account, rows.len()), money.least_balance)?;
-    }
-    check_receivers(client, account.height, rows, money).await.map(|()| account)
+/// An order in which the ledger takes some rows.
+pub(super) struct Schedule {
+    /// A row that opens an account comes before those that are too small to.
+    pub(super) places: Vec<usize>,
+    /// Whether the last must wait for all the others' receipts, because it empties the sender's account.
+    holds_last_back: bool,
 }
 
-fn check_sender(&Account { address: sender, balance, .. }: &Account, total: u128, least: u64) -> Result<()> {
-    let Some(left) = u128::from(balance).checked_sub(total) else {
-        bail!(
-            "the unpaid lines come to {total}, and {sender} holds {balance}; add {}",
-            total - u128::from(balance)
-        );
+impl Schedule {
+    /// The rows that can be on their way together.
+    pub(super) fn first_wave(&self) -> &[usize] {
+        &self.places[..self.places.len() - usize::from(self.holds_last_back && self.places.len() > 1)]
+    }
+}
+
+/// What a payout has for one receiver.
+#[derive(Default)]
+struct Receiver {
+    lines: usize,
+    /// How many of those are enough to open its account.
+    openers: usize,
+    /// It is looked up only where it matters. An empty account is the hardest to pay.
+    balance: u64,
+}
+
+/// Checks that the ledger takes all the rows at `places`, with balances that are on a node's word.
+pub(super) async fn schedule(
+    client: &Client,
+    sender: &Account,
+    rows: &[Row],
+    places: &[usize],
+) -> Result<Schedule> {
+    let ([present, coming], due) = (rules(client, sender), || places.iter().map(|&place| &rows[place]));
+    let (least, cost) = (present.least_balance, total(due()) + fees(client, sender, places.len()));
+    let [fee, next_fee] = [&present, &coming].map(|money| money.fee_from(&sender.address));
+    let is_issuer = present.is_issuer(&sender.address);
+    if !is_issuer && !places.is_empty() {
+        // It is not known how many rows will pay which fee, so no sum is sure to leave just nothing.
+        check_funds(sender, cost, if (1..least).contains(&fee.abs_diff(next_fee)) { least } else { 0 })?;
+    }
+    let empties = !is_issuer && cost == u128::from(sender.balance);
+
+    let most_accounts = present.max_accounts.into_iter().chain(coming.max_accounts).min();
+    // Without that cap there is no issuer either, and so no rule about the totals.
+    let totals = match most_accounts {
+        None => Totals::new(u64::MAX, 1),
+        Some(_) => {
+            let status = client.money_since(sender.height).await?;
+            Totals::new(
+                status.supply.0.max(sender.balance),
+                status.accounts.clamp((sender.balance > 0).into(), u32::MAX.into()),
+            )
+        }
+    };
+    let mut receivers = HashMap::<Address, Receiver>::new();
+    for row in due() {
+        let receiver = receivers.entry(row.address).or_default();
+        receiver.lines += 1;
+        receiver.openers += usize::from(row.amount.get() >= least);
+    }
+    let is_crowded =
+        most_accounts.is_some_and(|most| totals.accounts() + receivers.len() as u64 > most.into());
+    let needs_opener = |it: &Receiver, spared| it.openers <= spared && it.lines > it.openers;
+    let doubtful = receivers.iter_mut().filter(|(_, it)| is_crowded || needs_opener(it, empties.into()));
+    let look_up = async |(address, receiver): (&Address, &mut Receiver)| {
+        client.balance_since(address, sender.height).await.map(|it| receiver.balance = it.balance)
+    };
+    stream::iter(doubtful).map(look_up).buffered(LOOK_UPS).try_collect::<()>().await?;
+
+    let mut places = places.to_vec();
+    places.sort_by_key(|&place| rows[place].amount.get() < least);
+    // Before the last row the sender holds just what that costs, and no other row may depend on it.
+    let fitness_to_end = |&at: &usize| {
+        let (row, receiver) = (&rows[places[at]], &receivers[&rows[places[at]].address]);
+        let is_new = receiver.balance == 0;
+        let is_needed = is_new && row.amount.get() >= least && needs_opener(receiver, 1);
+        (
+            row.amount.get().saturating_add(fee.max(next_fee)) >= least,
+            Reverse(is_needed),
+            is_new && receiver.lines == 1,
+        )
+    };
+    if empties && let Some(last) = (0..places.len()).max_by_key(fitness_to_end) {
+        places[last..].rotate_left(1);
+    }
+    let in_order = || places.iter().map(|&place| &rows[place]);
+    execute(&present, totals, sender, &receivers, in_order())?;
+    if coming != present {
+        execute(&coming, totals, sender, &receivers, in_order())
+            .map_err(|error| anyhow!("under the rules that have been announced, {error}"))?;
+    }
+    Ok(Schedule { places, holds_last_back: empties })
+}
+
+/// The ledger would refuse such a payout too, but would not say what is lacking in all.
+fn check_funds(&Account { address, balance, .. }: &Account, cost: u128, reserve: u64) -> Result<()> {
+    let lacking = (cost + u128::from(reserve)).saturating_sub(balance.into());
+    let kept = match reserve {
+        0 => String::new(),
+        _ => format!(", of which it must keep {reserve} while the fee changes"),
     };
     ensure!(
-        left == 0 || left >= u128::from(least),
-        "the unpaid lines would leave {sender} with {left}, and an account must hold nothing or at least {least}"
+        lacking == 0,
+        "the unpaid lines come to {cost}, and {address} holds {balance}{kept}; add {lacking}"
     );
     Ok(())
 }
 
-async fn check_receivers(client: &Client, height: u64, rows: &[&Row], money: &Money) -> Result<()> {
-    let (least, exempt) = (money.least_balance, [money.issuer, money.fee_account]);
-    let mut small = Vec::from_iter(
-        rows.iter().filter(|row| row.amount.get() < least && !exempt.contains(&Some(row.address))),
-    );
-    if !small.is_empty() {
-        let opened: HashSet<_> =
-            rows.iter().filter(|it| it.amount.get() >= least).map(|it| &it.address).collect();
-        small.retain(|row| !opened.contains(&row.address));
+/// Runs `rows` through the ledger's rules.
+fn execute<'a>(
+    money: &Money,
+    mut totals: Totals,
+    &Account { address: sender, mut balance, .. }: &Account,
+    receivers: &HashMap<Address, Receiver>,
+    rows: impl Iterator<Item = &'a Row>,
+) -> Result<()> {
+    let (least, mut balances) = (money.least_balance, HashMap::new());
+    for row in rows {
+        let (receiver, amount) = (row.address, row.amount.get());
+        let held = balances.entry(&row.address).or_insert(receivers[&receiver].balance);
+        let payment = Payment { sender, receiver, amount, reference: Reference([0; 16]), expires: 0 };
+        let left = balance.saturating_sub(amount).saturating_sub(money.fee_from(&sender));
+        let explain = |rejection| match rejection {
+            Rejection::BelowLeastBalance if held.saturating_add(amount) < least => {
+                format!("the account is empty, so it must be paid at least {least}")
+            }
+            Rejection::BelowLeastBalance => {
+                format!(
+                    "it would leave {sender} with {left}, and an account must hold nothing or at least {least}"
+                )
+            }
+            _ => rejection.to_string(),
+        };
+        // A false balance must not overflow.
+        let outcome = totals.pay(money, &payment, [balance, (*held).min(u64::MAX - amount)]);
+        [balance, *held] = outcome.map_err(|it| anyhow!("line {}: {}", row.line, explain(it)))?;
     }
-    let check = async |row: &&Row| {
-        ensure!(
-            client.balance_since(&row.address, height).await?.balance > 0,
-            "line {}: the account is empty, so it must be paid at least {least}",
-            row.line
-        );
-        Ok(())
-    };
-    stream::iter(small).map(check).buffered(LOOK_UPS).try_collect::<()>().await
+    Ok(())
 }

@@ -4,7 +4,7 @@
 //! that it tells of is sent, and is never changed. So there is no torn end to repair, and any damage is an error.
 //! Each checksum covers the one before, so steps from before and after a restore cannot be mixed.
 //!
-//! The user's state folder has a copy of step 0. Only that tells a journal which has lost every step from a new one.
+//! It is a cache of the chain. What it says is true, but what it lacks may have happened all the same.
 
 use std::fs::{self, File, TryLockError};
 use std::io::{self, BufWriter, Write};
@@ -12,15 +12,14 @@ use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result, bail, ensure};
 use borsh::{BorshDeserialize, BorshSerialize};
-use tidewater_chain::{Address, Chain, Hash, Height, Payment, Receipt, Reference};
+use tidewater_chain::{Chain, Hash, Height, Receipt};
 
+use super::plan::{FORMAT, FORMAT_WITHOUT_ID, Order, Plan, encode};
 use crate::files;
 use crate::table::{Row, reference_cell};
 
-const FORMAT: u16 = 4;
 /// A copy of the rows, for a user whose file has since been sorted, edited or lost.
 const ROWS_NAME: &str = "begun-with.csv";
-const HALF_NAME: usize = size_of::<Hash>() / 2;
 
 /// Where one row stands. It is signed again only after it is `Expired`, so at most one of its transfers can ever take effect.
 #[derive(Debug, Clone, Copy, PartialEq, BorshSerialize, BorshDeserialize)]
@@ -39,77 +38,30 @@ pub(super) enum State {
     },
 }
 
-/// Step 0, which ties a journal to one payout.
-#[derive(Debug, Clone, PartialEq, BorshSerialize, BorshDeserialize)]
-pub(super) struct Plan {
-    format: u16,
-    chain_id: Hash,
-    sender: Address,
-    /// The hash of the rows, which does not depend on how the file was saved.
-    rows: Hash,
-    /// Random. It gives each row that has no reference one of its own, and tells this journal's steps from another's.
-    salt: Hash,
-    /// A proven height from before anything was signed. Equal payments up to there are other payouts'.
-    begun: Height,
-    /// The last height of the first [period](super::periods).
-    first_expiry: Height,
-    /// What the copy of this step was named when the payout began, which a move of the journal does not change.
-    first_name: Hash,
-}
-
-impl Plan {
-    pub(super) fn new(chain_id: Hash, sender: Address, rows: &[Row]) -> Self {
-        let add = |before: Hash, row: &Row| {
-            Hash::of(&[&before.0, &encode(&(row.address, row.amount, row.reference))])
-        };
-        Self {
-            format: FORMAT,
-            chain_id,
-            sender,
-            rows: rows.iter().fold(Hash::ZERO, add),
-            salt: Hash(rand::random()),
-            begun: 0,
-            first_expiry: 0,
-            first_name: Hash::ZERO,
-        }
-    }
-
-    /// The name of the copy of this step for the journal in `folder`. Its first half follows from the folder alone.
-    fn spare_name(&self, folder: &Path) -> Option<Hash> {
-        let mut name = folder_name(folder)?;
-        let whole = Hash::of(&[&encode(&(self.chain_id, self.sender, self.rows)), &name.0]);
-        name.0[HALF_NAME..].copy_from_slice(&whole.0[HALF_NAME..]);
-        Some(name)
-    }
-}
-
-/// The same for every way to spell the path of `folder`.
-fn folder_name(folder: &Path) -> Option<Hash> {
-    // It may be gone, and so may some of the folders above it.
-    let path = std::path::absolute(folder).ok()?;
-    let resolve = |above: &Path| Some(above.canonicalize().ok()?.join(path.strip_prefix(above).ok()?));
-    let path = PathBuf::from_iter(path.ancestors().find_map(resolve)?.components());
-    Some(Hash::of(&[path.as_os_str().as_encoded_bytes()]))
-}
-
-fn spares_folder() -> Option<PathBuf> {
-    Some(crate::checked::state_folder()?.join("payouts"))
-}
-
-/// Where a copy of step 0 is kept, if the user has a home.
-fn spare_folder(name: Hash) -> Option<PathBuf> {
-    Some(spares_folder()?.join(name.to_string()))
-}
-
-fn existing_spare(name: Hash) -> Option<PathBuf> {
-    spare_folder(name).filter(|spare| step_path(spare, 0).exists())
-}
-
-/// Every later step.
+/// Every step after the [`Plan`].
 #[derive(BorshSerialize, BorshDeserialize)]
 struct Step {
     disowned: Height,
     changes: Vec<(u32, State)>,
+    #[borsh(deserialize_with = "height_if_any")]
+    searched: Height,
+}
+
+/// The steps of release 0.2.0 end before this field.
+fn height_if_any(reader: &mut impl io::Read) -> io::Result<Height> {
+    let mut rest = Vec::new();
+    if reader.read_to_end(&mut rest)? == 0 { Ok(0) } else { borsh::from_slice(&rest) }
+}
+
+/// What becomes of a new step.
+enum Access {
+    /// It stays in memory, as in a dry run.
+    Read,
+    Write {
+        _lock: File,
+        /// A step that failed may be on the disk or not, so neither its number nor the next can be used.
+        has_failed: bool,
+    },
 }
 
 pub(super) struct Journal {
@@ -117,38 +69,56 @@ pub(super) struct Journal {
     plan: Plan,
     /// By row.
     states: Vec<State>,
-    /// See [`Self::disown`].
+    /// Up to here, a user of release 0.2.0 has said that equal payments are other payouts'.
     disowned: Height,
+    /// How far a search has come.
+    searched: Height,
     /// How many steps are on the disk.
     steps: u32,
     /// That of the last of them.
     checksum: Hash,
-    _lock: Option<File>,
+    access: Access,
 }
 
 impl Journal {
-    /// The folder with the copy of step 0, if this same payout has ever begun under `folder`.
-    pub(super) fn remains(folder: &Path, plan: &Plan) -> Option<PathBuf> {
-        plan.spare_name(folder).and_then(existing_spare)
-    }
-
-    /// Whether any payout is noted to have begun under `folder`. It takes no key, table or chain.
-    pub(super) fn is_name_noted(folder: &Path) -> bool {
-        let search = || {
-            let name = folder_name(folder)?.to_string();
-            let mut spares = fs::read_dir(spares_folder()?).ok()?.flatten();
-            spares.find(|it| it.file_name().to_string_lossy().starts_with(&name[..2 * HALF_NAME]))
-        };
-        search().is_some()
-    }
-
-    /// Whether anything may have been sent under the journal in `folder`.
-    pub(super) fn may_have_begun(folder: &Path) -> bool {
+    /// Whether `folder` has a trace of a step, or cannot be read.
+    pub(super) fn may_exist(folder: &Path) -> bool {
         last_step(folder).map_or(true, |last| last.is_some())
     }
 
-    /// Opens a journal to write it, and keeps other runs out. It may be new.
-    pub(super) fn open(folder: &Path, plan: Plan, rows: usize) -> Result<Self> {
+    /// The plan of the journal in `folder`, if there is one. It must be for `order`.
+    pub(super) fn plan_in(folder: &Path, order: &Order) -> Result<Option<Plan>> {
+        if last_step(folder)?.is_none() {
+            return Ok(None);
+        }
+        let (plan @ Plan { format, order: found, .. }, _) = read_step(folder, 0, Hash::ZERO)?;
+        let name = folder.display();
+        ensure!(
+            [FORMAT_WITHOUT_ID, FORMAT].contains(&format),
+            "{name} was written by another version of this program; use that"
+        );
+        ensure!(
+            found.chain_id == order.chain_id,
+            "{name} is of another chain, {}; use its genesis",
+            found.chain_id
+        );
+        ensure!(
+            found.sender == order.sender,
+            "{name} pays from another account, {}; use its key",
+            found.sender
+        );
+        ensure!(
+            found.rows == order.rows,
+            "{name} was begun with other lines, or in another order, and some may be paid. Finish it with the file \
+             as it was, or with its copy {}, and put new or unpaid lines in another file, with an id and a journal of \
+             its own",
+            folder.join(ROWS_NAME).display()
+        );
+        Ok(Some(plan))
+    }
+
+    /// Opens a journal to write it, and keeps other runs out. It makes one if there is none.
+    pub(super) fn open(folder: &Path, plan: Plan, rows: &[Row]) -> Result<Self> {
         let lock = || -> io::Result<File> {
             fs::create_dir_all(folder)?;
             let lock = File::create(folder.join("lock"))?;
@@ -164,63 +134,44 @@ impl Journal {
             }
             Ok(lock)
         };
-        match lock() {
-            Ok(lock) => Ok(Self { _lock: Some(lock), ..Self::read(folder, plan, rows)? }),
+        let lock = match lock() {
             Err(error) if error.kind() == io::ErrorKind::WouldBlock => {
-                Err(crate::failure::Failure::unfinished(anyhow::anyhow!(
-                    "another `tidewater pay` is using {}; let it finish",
-                    folder.display()
-                )))
+                bail!("another `tidewater pay` is using {}; let it finish", folder.display())
             }
-            Err(error) => Err(error).with_context(|| format!("cannot use {} as a journal", folder.display())),
+            lock => lock.with_context(|| format!("cannot use {} as a journal", folder.display()))?,
+        };
+        let mut journal = Self {
+            access: Access::Write { _lock: lock, has_failed: false },
+            ..Self::read(folder, plan, rows.len())?
+        };
+        if journal.steps == 0 {
+            let path = folder.join(ROWS_NAME);
+            copy_rows(&path, rows).with_context(|| format!("cannot write {}", path.display()))?;
+            journal.write_step(&plan, &[])?;
         }
+        Ok(journal)
     }
 
-    /// Gives a journal without steps its step 0 back, from its [`Self::remains`].
-    pub(super) fn recover(mut self, remains: &Path) -> Result<Self> {
-        if !self.has_begun() {
-            self.plan = Self::read(remains, self.plan.clone(), 0)?.plan;
-            self.write_step(&self.plan.clone())?;
-        }
-        Ok(self)
-    }
-
-    /// Reads a journal, and changes nothing.
+    /// Reads a journal, and never changes it on the disk.
     pub(super) fn read(folder: &Path, plan: Plan, rows: usize) -> Result<Self> {
         let mut journal = Self {
             folder: folder.to_owned(),
             plan,
             states: vec![State::Unsigned; rows],
             disowned: 0,
+            searched: 0,
             steps: 0,
             checksum: Hash::ZERO,
-            _lock: None,
+            access: Access::Read,
         };
-        let Some(last) = last_step(folder).with_context(|| format!("cannot read {}", folder.display()))?
-        else {
-            return Ok(journal);
-        };
-        let (found, given, name) = (journal.read_step::<Plan>()?, &journal.plan, folder.display());
-        ensure!(found.format == FORMAT, "{name} was written by another version of this program; use that");
+        let Some(last) = last_step(folder)? else { return Ok(journal) };
         ensure!(
-            found.chain_id == given.chain_id,
-            "{name} is of another chain, {}; use its genesis",
-            found.chain_id
+            journal.read_next::<Plan>()? == plan,
+            "{} is the journal of another payout; keep the id, and name another folder with --journal",
+            folder.display()
         );
-        ensure!(
-            found.sender == given.sender,
-            "{name} pays from another account, {}; use its key",
-            found.sender
-        );
-        ensure!(
-            found.rows == given.rows,
-            "{name} was begun with other lines, or in another order, and some may be paid. Finish it with the file \
-             as it was, or with its copy {}, and put new or unpaid lines in another file, with a journal of its own",
-            folder.join(ROWS_NAME).display()
-        );
-        journal.plan = found;
         while journal.steps <= last {
-            let step = journal.read_step()?;
+            let step = journal.read_next()?;
             journal.apply(&step)?;
         }
         Ok(journal)
@@ -230,34 +181,9 @@ impl Journal {
         &self.states
     }
 
-    pub(super) fn has_begun(&self) -> bool {
-        self.steps > 0
-    }
-
-    /// Whether another journal has begun these same rows in this folder, or in the one where this began. A search would miss the
-    /// references that it gave them.
-    pub(super) fn is_superseded(&self) -> Result<bool> {
-        let spares = [Self::remains(&self.folder, &self.plan), existing_spare(self.plan.first_name)];
-        for spare in spares.into_iter().flatten() {
-            if Self::read(&spare, self.plan.clone(), 0)?.plan.salt != self.plan.salt {
-                return Ok(true);
-            }
-        }
-        Ok(false)
-    }
-
     /// Up to this height, a payment that equals a row without a receipt is another payout's.
     pub(super) fn begun(&self) -> Height {
         self.plan.begun.max(self.disowned)
-    }
-
-    /// Takes the user's word that nothing up to `height` has paid the unpaid rows. The next step keeps it. No row may be signed.
-    pub(super) fn disown(&mut self, height: Height) {
-        self.disowned = self.disowned.max(height);
-    }
-
-    pub(super) fn first_expiry(&self) -> Height {
-        self.plan.first_expiry
     }
 
     /// The height up to which the runs that wrote these steps had searched the chain, for every row that is not paid.
@@ -267,129 +193,42 @@ impl Journal {
             State::Signed(expires) | State::Expired(expires) | State::Paid { expires, .. } => expires,
         };
         let latest = self.states.iter().map(expiry).max().unwrap_or_default();
-        (chain.first_height_for(latest) - 1).max(self.begun())
-    }
-
-    /// Makes a new journal ready for its first step.
-    pub(super) fn prepare(&mut self, rows: &[Row], begun: Height, first_expiry: Height) -> Result<()> {
-        let first_name = self.plan.spare_name(&self.folder).unwrap_or(Hash::ZERO);
-        self.plan = Plan { begun, first_expiry, first_name, ..self.plan };
-        let path = self.folder.join(ROWS_NAME);
-        let write = || -> Result<()> {
-            let mut table = csv::Writer::from_path(&path)?;
-            // With the amount last, no reference can be taken for more of its digits.
-            table.write_record(["address", "reference", "amount"])?;
-            for row in rows {
-                let reference = row.reference.as_ref().map(reference_cell).unwrap_or_default();
-                table.write_record([row.address.to_string(), reference, row.amount.to_string()])?;
-            }
-            Ok(table.into_inner()?.sync_all()?)
-        };
-        write().with_context(|| format!("cannot write {}", path.display()))
-    }
-
-    /// The payment of the row at `place`. It follows from the journal, so it is the same transfer however often it is signed.
-    pub(super) fn payment(&self, place: usize, row: &Row, expires: Height) -> Payment {
-        let reference = row.reference.unwrap_or_else(|| {
-            let hash = Hash::of(&[&self.plan.salt.0, &(place as u64).to_le_bytes()]);
-            Reference(*hash.0.first_chunk().expect("a hash has 32 bytes"))
-        });
-        Payment {
-            sender: self.plan.sender,
-            receiver: row.address,
-            amount: row.amount.get(),
-            reference,
-            expires,
-        }
+        (chain.first_height_for(latest) - 1).max(self.begun()).max(self.searched)
     }
 
     /// Notes that these rows are about to be signed.
     pub(super) fn sign(&mut self, places: &[usize], expires: Height) -> Result<()> {
         let is_free = |&place: &usize| matches!(self.states[place], State::Unsigned | State::Expired(_));
         assert!(places.iter().all(is_free), "a row that may be paid is never signed again");
-        if !self.has_begun() {
-            self.write_step(&self.plan.clone())?;
-        }
-        if self.steps == 1 {
-            self.copy_plan()?;
-        }
-        self.record(places.iter().map(|&place| (place as u32, State::Signed(expires))).collect())
+        self.record(places.iter().map(|&place| (place as u32, State::Signed(expires))).collect(), &[])
     }
 
-    /// Notes a journal that was moved or copied under its new name too.
-    pub(super) fn note_name(&self) -> Result<()> {
-        match self.has_begun() && Self::remains(&self.folder, &self.plan).is_none() {
-            true => self.copy_plan(),
-            false => Ok(()),
-        }
-    }
-
-    /// Copies step 0 to the state folder. A home that cannot be written, such as a service's, stops no payout. But it is an error
-    /// if an earlier journal's copy may be left, for a search by that salt would miss this one's transfers.
-    fn copy_plan(&self) -> Result<()> {
-        let bytes = fs::read(step_path(&self.folder, 0))?;
-        let failure = match self.plan.spare_name(&self.folder).and_then(spare_folder) {
-            None => io::Error::other("there is no home folder"),
-            Some(folder) => {
-                let path = step_path(&folder, 0);
-                let write = || {
-                    fs::create_dir_all(&folder)?;
-                    files::replace(&path, &bytes)?;
-                    files::sync(&folder)
-                };
-                let Err(error) = write() else { return Ok(()) };
-                ensure!(
-                    path.metadata().is_err_and(|it| is_absent(&it)),
-                    "cannot write {}: {error}; mend that, or set XDG_STATE_HOME to another folder",
-                    path.display()
-                );
-                error
-            }
-        };
-        crate::output::note(&format!(
-            "warning: cannot note this payout outside its journal ({failure}), so the loss of the whole journal would \
-             go unnoticed; set XDG_STATE_HOME to a folder that can be written"
-        ));
-        Ok(())
+    /// Notes that no block up to `height` pays a row which has no receipt.
+    pub(super) fn save_search(&mut self, height: Height) -> Result<()> {
+        self.searched = self.searched.max(height);
+        self.record(Vec::new(), &[])
     }
 
     /// Notes proven outcomes, and saves the receipts.
     pub(super) fn settle(&mut self, paid: &[(usize, Receipt)], expired: &[(usize, Height)]) -> Result<()> {
         let step = self.steps;
-        let path = self.folder.join(receipts_name(step));
-        let save = || {
-            fs::create_dir_all(files::folder_of(&path))?;
-            // What a killed run left under this name has no step, so nothing refers to it.
-            let mut file = BufWriter::with_capacity(1 << 20, File::create(&path)?);
-            for (_, receipt) in paid {
-                serde_json::to_writer(&mut file, receipt)?;
-                file.write_all(b"\n")?;
-            }
-            file.flush().and_then(|()| files::sync(&path))
-        };
-        if !paid.is_empty() {
-            save().with_context(|| format!("cannot write {}", path.display()))?;
-        }
-        let paid = paid.iter().zip(1..).map(|((place, receipt), line)| {
+        let states = paid.iter().zip(1..).map(|((place, receipt), line)| {
             let (expires, height) = (receipt.transfer.payment.expires, receipt.block.header.height);
             (*place as u32, State::Paid { expires, height, step, line })
         });
-        self.record(
-            paid.chain(expired.iter().map(|&(place, at)| (place as u32, State::Expired(at)))).collect(),
-        )
+        let expired = expired.iter().map(|&(place, at)| (place as u32, State::Expired(at)));
+        let changes = Vec::from_iter(states.chain(expired));
+        if changes.is_empty() { Ok(()) } else { self.record(changes, paid) }
     }
 
-    fn record(&mut self, changes: Vec<(u32, State)>) -> Result<()> {
-        if changes.is_empty() {
-            return Ok(());
-        }
-        let step = Step { disowned: self.disowned, changes };
-        self.write_step(&step)?;
+    fn record(&mut self, changes: Vec<(u32, State)>, paid: &[(usize, Receipt)]) -> Result<()> {
+        let step = Step { disowned: self.disowned, changes, searched: self.searched };
+        self.write_step(&step, paid)?;
         self.apply(&step)
     }
 
     fn apply(&mut self, step: &Step) -> Result<()> {
-        self.disowned = step.disowned;
+        (self.disowned, self.searched) = (step.disowned, step.searched);
         for &(place, state) in &step.changes {
             *self.states.get_mut(place as usize).context("the journal names a row that the file lacks")? =
                 state;
@@ -397,40 +236,79 @@ impl Journal {
         Ok(())
     }
 
-    fn next_checksum(&self, body: &[u8]) -> Hash {
-        Hash::of(&[&self.checksum.0, &self.steps.to_le_bytes(), body])
-    }
-
-    /// It fails if the step exists. So where locks do not work, as on some network disks, a second run stops before it sends.
-    fn write_step(&mut self, value: &impl BorshSerialize) -> Result<()> {
+    fn write_step(&mut self, value: &impl BorshSerialize, paid: &[(usize, Receipt)]) -> Result<()> {
+        let has_failed = match &mut self.access {
+            Access::Read => return Ok(()),
+            Access::Write { has_failed, .. } => has_failed,
+        };
+        ensure!(
+            !std::mem::replace(has_failed, true),
+            "an earlier write to {} has failed",
+            self.folder.display()
+        );
+        // Where locks do not work, as on some network disks, this stops a second run.
         let (path, body) = (step_path(&self.folder, self.steps), encode(value));
-        let checksum = self.next_checksum(&body);
+        ensure!(!path.exists(), "another `tidewater pay` has written {}", path.display());
+        if !paid.is_empty() {
+            let path = self.folder.join(receipts_name(self.steps));
+            save_receipts(&path, paid).with_context(|| format!("cannot write {}", path.display()))?;
+        }
+        let checksum = checksum(self.checksum, self.steps, &body);
         tidewater_node::files::create(&path, &[&checksum.0[..], &body].concat(), 0o666)
             .with_context(|| format!("cannot write {}", path.display()))?;
-        (self.steps, self.checksum) = (self.steps + 1, checksum);
+        (self.steps, self.checksum, *has_failed) = (self.steps + 1, checksum, false);
         Ok(())
     }
 
-    /// Reads the next one.
-    fn read_step<T: BorshDeserialize>(&mut self) -> Result<T> {
-        let path = step_path(&self.folder, self.steps);
-        let mut read = || match fs::read(&path)?.split_first_chunk() {
-            Some((sum, body)) if *sum == self.next_checksum(body).0 => {
-                (self.steps, self.checksum) = (self.steps + 1, Hash(*sum));
-                Ok(borsh::from_slice(body)?)
-            }
-            _ => bail!(
-                "it is damaged, or a backup was copied over the journal instead of into an empty folder"
-            ),
-        };
-        read().with_context(|| {
-            format!(
-                "cannot read {}, so it is not known which lines are paid. Put that file back, or check the sender's \
-                 statement before you pay any of them again",
-                path.display()
-            )
-        })
+    fn read_next<T: BorshDeserialize>(&mut self) -> Result<T> {
+        let (value, checksum) = read_step(&self.folder, self.steps, self.checksum)?;
+        (self.steps, self.checksum) = (self.steps + 1, checksum);
+        Ok(value)
     }
+}
+
+fn checksum(before: Hash, step: u32, body: &[u8]) -> Hash {
+    Hash::of(&[&before.0, &step.to_le_bytes(), body])
+}
+
+/// Reads the step that follows the checksum `before`, and gives its own too.
+fn read_step<T: BorshDeserialize>(folder: &Path, step: u32, before: Hash) -> Result<(T, Hash)> {
+    let path = step_path(folder, step);
+    let read = || match fs::read(&path)?.split_first_chunk() {
+        Some((sum, body)) if *sum == checksum(before, step, body).0 => {
+            Ok((borsh::from_slice(body)?, Hash(*sum)))
+        }
+        _ => bail!("it is damaged, or a backup was copied over the journal instead of into an empty folder"),
+    };
+    read().with_context(|| {
+        format!(
+            "cannot read {}, so it is not known which lines are paid. Put that file back, or run with the same --id and \
+             an empty folder for --journal",
+            path.display()
+        )
+    })
+}
+
+fn copy_rows(path: &Path, rows: &[Row]) -> Result<()> {
+    let mut table = csv::Writer::from_writer(Vec::new());
+    // With the amount last, no reference can be taken for more of its digits.
+    table.write_record(["address", "reference", "amount"])?;
+    for row in rows {
+        let reference = row.reference.as_ref().map(reference_cell).unwrap_or_default();
+        table.write_record([row.address.to_string(), reference, row.amount.to_string()])?;
+    }
+    Ok(files::replace(path, &table.into_inner()?)?)
+}
+
+/// What a killed run left at `path` has no step, so nothing refers to it.
+fn save_receipts(path: &Path, paid: &[(usize, Receipt)]) -> io::Result<()> {
+    fs::create_dir_all(files::folder_of(path))?;
+    let mut file = BufWriter::with_capacity(1 << 20, File::create(path)?);
+    for (_, receipt) in paid {
+        serde_json::to_writer(&mut file, receipt)?;
+        file.write_all(b"\n")?;
+    }
+    file.flush().and_then(|()| files::sync(path))
 }
 
 fn is_absent(error: &io::Error) -> bool {
@@ -448,7 +326,7 @@ pub(super) fn receipts_name(step: u32) -> String {
 
 /// The highest step of which `folder` has a trace. Receipts are saved just before their own step, and so vouch for the one
 /// before it.
-fn last_step(folder: &Path) -> io::Result<Option<u32>> {
+fn last_step(folder: &Path) -> Result<Option<u32>> {
     let highest = |folder: &Path, suffix: &str| match fs::read_dir(folder) {
         Ok(mut entries) => entries.try_fold(None, |highest, entry| {
             let number =
@@ -458,50 +336,96 @@ fn last_step(folder: &Path) -> io::Result<Option<u32>> {
         Err(error) if is_absent(&error) => Ok(None),
         Err(error) => Err(error),
     };
+    let highest = |folder: &Path, suffix| {
+        highest(folder, suffix).with_context(|| format!("cannot read {}", folder.display()))
+    };
     let vouched = highest(&folder.join("receipts"), ".jsonl")?.map(|step| step.saturating_sub(1));
     Ok(highest(folder, ".step")?.max(vouched))
 }
 
-fn encode(value: &impl BorshSerialize) -> Vec<u8> {
-    borsh::to_vec(value).expect("writing to memory cannot fail")
-}
+#[cfg(test)]
+mod tests {
+    use tidewater_chain::testing::TestChain;
+    use tidewater_chain::{Address, FinalityProof, Header};
 
-#[test]
-fn a_step_that_is_cut_off_or_changed_anywhere_is_refused() {
-    let folder = tempfile::tempdir().unwrap();
-    let plan = Plan::new(Hash::ZERO, Address([1; 32]), &[]);
-    let mut journal = Journal::open(folder.path(), plan.clone(), 2).unwrap();
-    journal.sign(&[0, 1], 150).unwrap();
-    journal.settle(&[], &[(1, 150)]).unwrap();
-    let read = || Journal::read(folder.path(), plan.clone(), 2).map(|it| it.states);
-    for path in (0..journal.steps).map(|step| step_path(folder.path(), step)) {
-        let whole = fs::read(&path).unwrap();
-        for at in 0..whole.len() {
-            let mut changed = whole.clone();
-            changed[at] ^= 1;
-            for bytes in [&whole[..at], &changed] {
-                fs::write(&path, bytes).unwrap();
-                assert!(read().is_err(), "{} at {at}", path.display());
+    use super::super::plan::PayoutId;
+    use super::*;
+
+    fn plan() -> Plan {
+        let order = Order::new(Hash::ZERO, Address([1; 32]), &[]);
+        Plan::new(order, PayoutId::new(&order, 0, 150, 0)).unwrap()
+    }
+
+    fn open(folder: &Path) -> Journal {
+        let row =
+            |line| Row { line, address: Address([2; 32]), amount: 5.try_into().unwrap(), reference: None };
+        Journal::open(folder, plan(), &[row(1), row(2)]).unwrap()
+    }
+
+    #[test]
+    fn a_step_that_is_cut_off_or_changed_anywhere_is_refused() {
+        let folder = tempfile::tempdir().unwrap();
+        let mut journal = open(folder.path());
+        journal.sign(&[0, 1], 150).unwrap();
+        journal.settle(&[], &[(1, 150)]).unwrap();
+        let read = || Journal::read(folder.path(), plan(), 2).map(|it| it.states);
+        for path in (0..journal.steps).map(|step| step_path(folder.path(), step)) {
+            let whole = fs::read(&path).unwrap();
+            for at in 0..whole.len() {
+                let mut changed = whole.clone();
+                changed[at] ^= 1;
+                for bytes in [&whole[..at], &changed] {
+                    fs::write(&path, bytes).unwrap();
+                    assert!(read().is_err(), "{} at {at}", path.display());
+                }
             }
+            fs::write(&path, whole).unwrap();
         }
-        fs::write(&path, whole).unwrap();
+        assert_eq!(read().unwrap(), [State::Signed(150), State::Expired(150)]);
     }
-    assert_eq!(read().unwrap(), [State::Signed(150), State::Expired(150)]);
-}
 
-#[test]
-fn steps_from_before_and_after_a_restore_are_not_read_as_one_journal() {
-    let folder = tempfile::tempdir().unwrap();
-    let (plan, first) = (Plan::new(Hash::ZERO, Address([1; 32]), &[]), step_path(folder.path(), 1));
-    let read = || Journal::read(folder.path(), plan.clone(), 2);
-    read().unwrap().write_step(&plan).unwrap();
-    read().unwrap().record(vec![(0, State::Signed(150))]).unwrap();
-    let backup = fs::read(&first).unwrap();
-    fs::remove_file(&first).unwrap();
-    for (place, expires) in [(0, 500), (1, 900)] {
-        read().unwrap().record(vec![(place, State::Signed(expires))]).unwrap();
+    #[test]
+    fn steps_from_before_and_after_a_restore_are_not_read_as_one_journal() {
+        let folder = tempfile::tempdir().unwrap();
+        let first = step_path(folder.path(), 1);
+        let read = || Journal::read(folder.path(), plan(), 2);
+        open(folder.path()).sign(&[0], 150).unwrap();
+        let backup = fs::read(&first).unwrap();
+        fs::remove_file(&first).unwrap();
+        for (place, expires) in [(0, 500), (1, 900)] {
+            open(folder.path()).sign(&[place], expires).unwrap();
+        }
+        assert_eq!(read().unwrap().states, [State::Signed(500), State::Signed(900)]);
+        fs::write(&first, backup).unwrap();
+        assert!(read().is_err());
     }
-    assert_eq!(read().unwrap().states, [State::Signed(500), State::Signed(900)]);
-    fs::write(&first, backup).unwrap();
-    assert!(read().is_err());
+
+    #[test]
+    fn a_step_that_failed_but_is_on_the_disk_keeps_its_receipts() {
+        let (folder, chain) = (tempfile::tempdir().unwrap(), TestChain::new(&[1]));
+        let receipt = |amount| Receipt {
+            transfer: chain.transfer(0, 1, amount, 0, 150),
+            index: 0,
+            path: Vec::new(),
+            block: FinalityProof {
+                header: Header::GENESIS,
+                descendants: Vec::new(),
+                finality: chain.finality(Header::GENESIS.id(&chain.chain.id())),
+            },
+        };
+        let mut journal = open(folder.path());
+        journal.sign(&[0, 1], 150).unwrap();
+        let before = (journal.steps, journal.checksum);
+        journal.settle(&[(0, receipt(1))], &[]).unwrap();
+        let path = folder.path().join(receipts_name(before.0));
+        let saved = fs::read(&path).unwrap();
+        // As when the sync fails after the step is linked into place.
+        (journal.steps, journal.checksum) = before;
+        assert!(journal.settle(&[(1, receipt(2))], &[]).is_err());
+        assert_eq!(fs::read(&path).unwrap(), saved);
+        // A failing disk may hide the step for a while.
+        fs::remove_file(step_path(folder.path(), before.0)).unwrap();
+        assert!(journal.settle(&[(1, receipt(2))], &[]).is_err());
+        assert_eq!(fs::read(&path).unwrap(), saved);
+    }
 }

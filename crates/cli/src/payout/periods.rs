@@ -1,15 +1,19 @@
 //! Why no row is paid twice, whatever steps a journal has lost, and however many copies of it run.
 //!
-//! Step 0 divides the chain into periods of one replay window, and every transfer of the payout expires at the end of one. So only
+//! The plan divides the chain into periods of one replay window, and every transfer of the payout expires at the end of one. So only
 //! that period's blocks can hold it, and whoever signs a row for that period makes the same transfer, which the chain takes once.
 //! A run signs a row for a period only with proof that no earlier period has paid it. A wrong idea of the chain's height can
 //! only make it choose a period that is over, or wait.
 
 use anyhow::{Result, ensure};
-use tidewater_chain::Height;
+use tidewater_chain::{Height, UnixMs};
+use tidewater_client::Timing;
+use tidewater_node::wall_clock_ms;
 
 use super::journal::State;
-use super::{ROUNDS, Run};
+use super::{ROUNDS, Run, is_free};
+use crate::dates::date;
+use crate::output::note;
 
 /// Nothing is signed within so many blocks of a period's end, where it would expire on its way, or of its start, where a node
 /// that is behind would refuse it.
@@ -30,6 +34,11 @@ impl Periods {
         self.first_expiry + (height + 1).saturating_sub(self.first_expiry).next_multiple_of(self.length)
     }
 
+    /// The end of the period whose transfers the block at `height` can hold.
+    pub(super) fn expiry_in(&self, height: Height) -> Height {
+        self.expiry_above(height - 1)
+    }
+
     /// The end of the period to sign for, while the chain is at `height`.
     pub(super) fn expiry_at(&self, height: Height) -> Height {
         self.expiry_above(height + self.margin())
@@ -48,20 +57,11 @@ impl Periods {
 
 impl Run {
     pub(super) fn periods(&self) -> Periods {
-        Periods {
-            first_expiry: self.journal.borrow().first_expiry(),
-            length: self.client.chain().replay_window(),
-        }
+        Periods { first_expiry: self.plan.first_expiry, length: self.client.chain().replay_window() }
     }
 
     /// Gives the last height with which the unpaid rows may be signed now. No row may be undecided.
     pub(super) async fn open_period(&self) -> Result<Height> {
-        if !self.journal.borrow().has_begun() {
-            let (begun, expires) = (self.client.current_height().await?, self.client.expiry().await?);
-            self.journal.borrow_mut().prepare(&self.rows, begun, expires)?;
-            self.searched.set(begun);
-            return Ok(expires);
-        }
         let expiry = |state: &State| if let State::Expired(expires) = *state { Some(expires) } else { None };
         let spent = self.journal.borrow().states().iter().filter_map(expiry).max().unwrap_or_default();
         let (periods, mut backlog, mut setbacks) = (self.periods(), Height::MAX, 0);
@@ -83,19 +83,38 @@ impl Run {
         }
     }
 
-    /// Whether the rows that the journal calls unpaid are in no block, and no copy of it has a transfer that can still pay them.
+    /// Whether the rows that the journal calls unpaid are in no block, and no run has signed a transfer that can still pay them.
     /// That holds only in the margin after a period's end, which this waits for.
     pub(super) async fn prove_unpaid(&self) -> Result<bool> {
-        let latest = async || self.client.current_height().await.map(|now| self.periods().latest_signed(now));
+        let (periods, began) = (self.periods(), wall_clock_ms());
+        let latest = async || self.client.current_height().await.map(|now| periods.latest_signed(now));
         let mut end = latest().await?;
         for _ in 0..ROUNDS {
             self.search_through(end).await?;
-            end = latest().await?;
-            if self.searched.get() >= end {
+            if self.places(is_free).is_empty() || latest().await? <= end && self.is_new(end, began).await? {
                 return Ok(true);
             }
+            end = latest().await?.max(periods.expiry_above(end));
         }
         Ok(false)
+    }
+
+    /// Whether the block at `height` was made after `since`, and only just now. Lying nodes can play an old part of the chain
+    /// again, with its heights and read barriers, but cannot give its blocks new dates.
+    async fn is_new(&self, height: Height, since: UnixMs) -> Result<bool> {
+        let Some(proof) = self.client.proof(height).await? else { return Ok(false) };
+        let (chain, made, now) = (self.client.chain(), proof.header.time.unix_ms, wall_clock_ms());
+        let tolerance = chain.slot_time() * self.periods().margin() as u32 + Timing::of(chain).patience * 2;
+        let is_recent = u128::from(now.abs_diff(made)) <= tolerance.as_millis();
+        if !is_recent {
+            note(&format!(
+                "warning: block {height} is dated {}, and this machine's clock reads {}, so the nodes may be hiding later \
+                 blocks; check the clock, or name other nodes with --api",
+                date(made),
+                date(now)
+            ));
+        }
+        Ok(is_recent && made >= since)
     }
 }
 

@@ -40,7 +40,7 @@ pub(super) fn write(path: &Path, run: &Run) -> Result<()> {
                     ("paid", Some(expires), [height.to_string(), receipts_name(step), line.to_string()])
                 }
             };
-            let payment = expires.map(|expires| journal.payment(place, row, expires));
+            let payment = expires.map(|expires| run.plan.payment(place, row, expires));
             let cells = [
                 row.line.to_string(),
                 row.address.to_string(),

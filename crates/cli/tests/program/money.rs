@@ -24,7 +24,7 @@ fn money_is_minted_paid_with_a_fee_and_burned_and_the_statements_add_up() {
     folder.write("lines.csv", format!("{},1.00 USD\n{till},7\n", folder.ok("address bob.key")));
     let payout = format!("pay lines.csv --key shop.key --journal paid {api}");
     assert_eq!(folder.json(&format!("{payout} --dry-run"))["fees"], "6");
-    folder.ok(&payout);
+    folder.ok(&folder.with_id(&payout));
     assert!(folder.ok(&pay("shop", &bank, "--all --receipt all.json")).contains("1934 (19.34 USD), burned"));
     assert_eq!(folder.json("verify all.json")["fee"], "3");
 

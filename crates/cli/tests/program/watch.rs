@@ -65,7 +65,7 @@ async fn a_webhook_gets_every_payment_in_order_across_kills_and_a_statement_find
     eventually("it has a cursor", || folder.path("cursor").exists());
     folder.fails(&command, &["another `tidewater watch`"]);
     drop(first);
-    folder.ok(&format!("pay lines.csv --key alice.key --journal journal {validator}"));
+    folder.ok(&folder.with_id(&format!("pay lines.csv --key alice.key --journal journal {validator}")));
     for count in [7, 15, 28, PAYMENTS] {
         let _killed = folder.spawn(&command, "watch.log");
         eventually("more arrive", || distinct().len() >= count);

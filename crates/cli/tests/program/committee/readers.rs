@@ -42,7 +42,7 @@ fn payouts_a_watch_and_followers_go_through_a_change_of_stakes_and_of_the_fee() 
     eventually("the follower knows of the change", || knows_change(chain.status(3)));
     folder.write("lines.csv", format!("{bo},0.10 EUR\n").repeat(20));
     while payouts < 2 || chain.height(3) < Some(boundary + 12) {
-        folder.ok(&format!("pay lines.csv --key shop.key --journal paid-{payouts} {api}"));
+        folder.ok(&folder.with_id(&format!("pay lines.csv --key shop.key --journal paid-{payouts} {api}")));
         payouts += 1;
     }
     let told = BufReader::new(watch.0.stdout.take().unwrap()).lines().take(20 * payouts);

@@ -1,10 +1,13 @@
 //! `tidewater pay` pays each line once, whatever happens to it.
 
+mod checks;
+mod identity;
+
+use std::cell::OnceCell;
 use std::collections::HashMap;
 use std::fs;
 use std::io::{self, Read, Write};
 use std::net::{Shutdown, TcpListener, TcpStream};
-use std::os::unix::fs::PermissionsExt;
 use std::process::Stdio;
 use std::sync::atomic::{AtomicBool, Ordering};
 use std::sync::{Arc, Mutex, mpsc};
@@ -12,7 +15,6 @@ use std::thread;
 use std::time::Duration;
 
 use rustix::process::{Pid, Signal, WaitId, WaitIdOptions, waitid};
-use rustix::thread::{CapabilitySet, remove_capability_from_bounding_set};
 use tidewater_chain::Transfer;
 use tidewater_chain::testing::account_key;
 
@@ -59,6 +61,9 @@ fn each_line_is_paid_once_through_kills_damage_and_changed_inputs() {
     folder.write("lines.csv", &lines);
     assert_eq!(folder.json(&format!("{pay} --dry-run"))["unpaid"], LINES);
     assert_eq!(balance(&folder, &alice, &api), before);
+    assert!(!folder.path("journal").exists());
+    let (unnamed, pay) = (&pay, folder.with_id(&pay));
+    fs::create_dir(folder.path("journal")).unwrap();
 
     // Each run is killed as soon as it has written one more step.
     let steps = || {
@@ -97,16 +102,19 @@ fn each_line_is_paid_once_through_kills_damage_and_changed_inputs() {
     folder.unfinished(&pay, &["000001.step", "not known which lines are paid"]);
     folder.write("lines.csv", lines.replacen("1000", "1001", 1));
     folder.unfinished(&pay, &["other lines"]);
+    folder.unfinished(unnamed, &["other lines"]);
+    folder.write("lines.csv", &lines);
     fs::create_dir(folder.path("emptied")).unwrap();
     folder.write("emptied/results.csv", results);
-    folder.unfinished(&pay.replace("--journal journal", "--journal emptied"), &["without its steps"]);
+    folder.ok(&pay.replace("--journal journal", "--journal emptied"));
     assert_eq!(balance(&folder, shop, &api), (LINES - 1) * AMOUNT);
     assert_eq!(balance(&folder, &alice, &api), before - LINES * AMOUNT);
 
     // A second copy is kept out while the first waits for a node that says nothing.
     let silent = TcpListener::bind("127.0.0.1:0").unwrap();
-    let waiting =
-        format!("pay lines.csv --key alice.key --journal second --api {}", silent.local_addr().unwrap());
+    let waiting = pay
+        .replace("--journal journal", "--journal second")
+        .replace(&api, &silent.local_addr().unwrap().to_string());
     let _first = folder.spawn(&waiting, "log");
     let _connection = silent.accept().unwrap();
     folder.unfinished(&waiting, &["another `tidewater pay`"]);
@@ -117,10 +125,12 @@ fn a_journal_that_is_restored_from_a_backup_pays_no_line_again() {
     let (folder, port) = (Folder::new(), free_ports(2));
     let _devnet = folder.devnet(1, port);
     let (api, shop) = (format!("127.0.0.1:{port}"), account_key(101).address());
-    let pay = |file, journal| format!("pay {file} --key alice.key --journal {journal} --api {api}");
+    let unnamed = |file, journal| format!("pay {file} --key alice.key --journal {journal} --api {api}");
     folder.write("rent.csv", format!("address,amount,reference\n{shop},{AMOUNT},0042\n{shop},{AMOUNT},\n"));
     // The same payment, made just before, is not this payout's.
-    folder.ok(&pay("rent.csv", "earlier"));
+    folder.ok(&folder.with_id(&unnamed("rent.csv", "earlier")));
+    let id = folder.new_id(&unnamed("rent.csv", "journal"));
+    let pay = |file, journal| format!("{} --id {id}", unnamed(file, journal));
     folder.ok(&pay("rent.csv", "journal"));
     let results = folder.read("journal/results.csv");
     let transfers =
@@ -132,21 +142,20 @@ fn a_journal_that_is_restored_from_a_backup_pays_no_line_again() {
     };
     restore("restored");
     let again = pay("rent.csv", "restored");
-    folder.unfinished(&format!("{again} --dry-run"), &["no record of it"]);
-    folder.unfinished(&again, &["--restored yes", "2 undecided and 0 unpaid"]);
-    assert_eq!(folder.read("restored/results.csv").matches(",undecided,").count(), 2);
-    folder.ok(&format!("{again} --restored yes"));
+    let counts = folder.json(&format!("{again} --dry-run"));
+    assert_eq!([&counts["paid"], &counts["would_pay"]], [2, 0]);
+    assert_eq!(fs::read_dir(folder.path("restored")).unwrap().count(), 1);
+    folder.ok(&again);
     assert_eq!(transfers(&folder.read("restored/results.csv")), transfers(&results));
 
     // A file that was sorted and saved in place does not strand its journal.
     folder.write("rent.csv", format!("{shop},{AMOUNT},\n{shop},{AMOUNT},0042\n"));
     folder.unfinished(&pay("rent.csv", "journal"), &["journal/begun-with.csv"]);
     assert_eq!(folder.json(&pay("journal/begun-with.csv", "journal"))["paid_before"], 2);
-    folder.fails(&pay("journal/results.csv", "new"), &["nothing was sent", "its outcome is `paid`"]);
+    folder.fails(&unnamed("journal/results.csv", "new"), &["nothing was sent", "its outcome is `paid`"]);
     assert_eq!(balance(&folder, shop, &api), 4 * AMOUNT);
 
-    restore("meant-twice");
-    folder.ok(&format!("{} --restored no", pay("journal/begun-with.csv", "meant-twice")));
+    folder.ok(&folder.with_id(&unnamed("journal/begun-with.csv", "meant-twice")));
     assert_eq!(balance(&folder, shop, &api), 6 * AMOUNT);
 }
 
@@ -198,10 +207,14 @@ fn body_of(message: &str) -> String {
     message.split_once("\r\n\r\n").unwrap().1.to_owned()
 }
 
-fn status(api: &str) -> String {
+fn get(api: &str, path: &str) -> String {
     let mut node = TcpStream::connect(api).unwrap();
-    node.write_all(b"GET /v1/status HTTP/1.0\r\n\r\n").unwrap();
+    node.write_all(format!("GET {path} HTTP/1.0\r\n\r\n").as_bytes()).unwrap();
     body_of(&io::read_to_string(node).unwrap())
+}
+
+fn status(api: &str) -> String {
+    get(api, "/v1/status")
 }
 
 /// A proxy that passes on no transfer, and calls each expired.
@@ -233,6 +246,8 @@ struct Rent {
     chain: Chain,
     api: String,
     window: u64,
+    /// It is made for the first run.
+    id: OnceCell<String>,
 }
 
 impl Rent {
@@ -244,7 +259,7 @@ impl Rent {
         let mut chain = Chain::prepare_with(&[1], 0, &format!("--replay-window {window} {options}"));
         chain.launch();
         chain.folder.write("rent.csv", format!("{},{AMOUNT}\n", account_key(101).address()));
-        Self { api: format!("127.0.0.1:{}", chain.port(0)), chain, window }
+        Self { api: format!("127.0.0.1:{}", chain.port(0)), chain, window, id: OnceCell::new() }
     }
 
     /// The chain takes two such lines with one last height for one transfer.
@@ -254,8 +269,16 @@ impl Rent {
         rent
     }
 
-    fn command(journal: &str, api: &str) -> String {
+    fn unnamed(journal: &str, api: &str) -> String {
         format!("pay rent.csv --key shop.key --timeout 600 --journal {journal} --api {api}")
+    }
+
+    fn new_id(&self, api: &str) -> String {
+        self.chain.folder.new_id(&Self::unnamed("new", api))
+    }
+
+    fn command(&self, journal: &str, api: &str) -> String {
+        format!("{} --id {}", Self::unnamed(journal, api), self.id.get_or_init(|| self.new_id(api)))
     }
 
     /// Runs it to its end, for a user with a home.
@@ -266,19 +289,15 @@ impl Rent {
 
     #[track_caller]
     fn pay_at(&self, api: &str, journal: &str, status: i32, words: &str) {
-        let ended = spawn_at_home(&self.chain.folder, &Self::command(journal, api)).0.wait().unwrap();
+        let ended = spawn_at_home(&self.chain.folder, &self.command(journal, api)).0.wait().unwrap();
         let log = self.chain.folder.read("log");
         assert!(ended.code() == Some(status) && log.contains(words), "{ended}, paid {}: {log}", self.paid());
     }
 
     /// Kills a run under the journal `j` once it has sent a transfer, and gives that transfer, which no node has seen.
     fn sign(&self) -> String {
-        self.sign_with("")
-    }
-
-    fn sign_with(&self, options: &str) -> String {
         let proxy = Withholder::before(&self.api);
-        let _run = spawn_at_home(&self.chain.folder, &Self::command(&format!("j {options}"), &proxy.address));
+        let _run = spawn_at_home(&self.chain.folder, &self.command("j", &proxy.address));
         proxy.next()
     }
 
@@ -371,7 +390,7 @@ fn a_restored_journal_pays_once_after_a_run_with_another_home() {
     let first = rent.sign();
     rent.shell("cp -a j backup");
     let proxy = Withholder::before(&rent.api);
-    let homeless = rent.chain.folder.spawn(&Rent::command("j", &proxy.address), "log");
+    let homeless = rent.chain.folder.spawn(&rent.command("j", &proxy.address), "log");
     let lost = std::iter::repeat_with(|| proxy.next()).find(|it| *it != first).unwrap();
     drop(homeless);
     rent.shell("rm -r j && mv backup j");
@@ -385,7 +404,7 @@ fn pause_beside_a_copy(left: u64) {
     let rent = Rent::new();
     rent.leave(AMOUNT + left);
     let (folder, proxy) = (&rent.chain.folder, Withholder::before(&rent.api));
-    let mut paused = folder.spawn(&Rent::command("j", &proxy.address), "paused.log");
+    let mut paused = folder.spawn(&rent.command("j", &proxy.address), "paused.log");
     proxy.next();
     signal(paused.0.id().into(), Signal::STOP);
     waitid(WaitId::Pid(Pid::from_child(&paused.0)), WaitIdOptions::STOPPED).unwrap();
@@ -402,8 +421,8 @@ fn pause_beside_a_copy(left: u64) {
     });
     assert_eq!(rent.paid(), 1);
     let (ended, log) = (paused.0.wait().unwrap(), folder.read("paused.log"));
-    assert!(ended.code() == Some(3) && log.contains("no record of it"), "{ended}: {log}");
-    assert_eq!(rent.outcome(), "undecided");
+    assert!(ended.success(), "{ended}: {log}");
+    assert_eq!(rent.outcome(), "paid");
 }
 
 #[test]
@@ -420,7 +439,7 @@ fn a_paused_run_calls_no_line_unpaid_on_which_a_copy_has_spent_the_funds() {
 fn a_restored_journal_calls_no_line_unpaid_that_may_still_be_paid() {
     eventually("a run lacks funds while the lost transfer lives, and later calls the line unpaid", || {
         let rent = Rent::new();
-        let (folder, command) = (&rent.chain.folder, Rent::command("j", &rent.api));
+        let (folder, command) = (&rent.chain.folder, rent.command("j", &rent.api));
         let lost: Transfer = serde_json::from_str(&rent.sign()).unwrap();
         rent.keep_only_step_0();
         let counts = folder.json(&format!("{command} --dry-run"));
@@ -437,12 +456,15 @@ fn a_restored_journal_calls_no_line_unpaid_that_may_still_be_paid() {
 
 #[test]
 fn a_line_that_validators_always_decline_ends_unpaid() {
-    let rent = Rent::with(WINDOW, "--max-accounts 1 --least-balance 100");
-    eventually("the line is called unpaid", || {
-        rent.pay("j", 3, "too_many_accounts");
-        rent.outcome() == "unpaid"
+    eventually("the signed line is declined, and then called unpaid", || {
+        let rent = Rent::with(WINDOW, "--max-accounts 2 --least-balance 100");
+        rent.sign();
+        // This takes the last account, after the payout's checks.
+        rent.leave(10 * AMOUNT);
+        rent.pay("j", 3, "");
+        assert_eq!(rent.paid(), 0);
+        rent.chain.folder.read("j/results.csv").contains(",unpaid,too_many_accounts,")
     });
-    assert_eq!(rent.paid(), 0);
 }
 
 #[test]
@@ -463,7 +485,7 @@ fn a_line_whose_decline_passes_is_paid_by_the_same_run() {
 fn a_dry_run_counts_the_lines_that_are_signed() {
     let rent = Rent::new();
     rent.sign();
-    let counts = rent.chain.folder.json(&format!("{} --dry-run", Rent::command("j", &rent.api)));
+    let counts = rent.chain.folder.json(&format!("{} --dry-run", rent.command("j", &rent.api)));
     assert_eq!([&counts["signed"], &counts["would_pay"]], [1, 0]);
     assert_eq!(counts["signed_total"], AMOUNT.to_string());
 }
@@ -478,47 +500,71 @@ fn an_old_height_does_not_end_a_search_early() {
     rent.outlast_transfers();
     rent.pay("j", 0, "");
     rent.shell("rm -r j && mv backup j");
-    rent.pay_at(&stale, "j", 3, "no record of it");
-    assert_eq!((&*rent.outcome(), rent.paid()), ("undecided", 1));
+    rent.pay_at(&stale, "j", 0, "");
+    assert_eq!((&*rent.outcome(), rent.paid()), ("paid", 1));
 }
 
 #[test]
 fn an_old_height_does_not_give_a_payout_the_receipt_of_an_earlier_one() {
-    let rent = Rent::with_reference();
+    let mut rent = Rent::with_reference();
     let stale = rent.stale_proxy();
     // A node is asked for a barrier only beside a block of over two seconds.
     let later = rent.height() + 30;
     eventually("blocks are made", || rent.height() > later);
     rent.pay_at(&stale, "january", 0, "");
+    rent.id.take();
     rent.pay_at(&stale, "february", 0, "");
     assert_eq!(rent.paid(), 2);
 }
 
 #[test]
-fn a_line_that_is_to_be_paid_once_more_still_is_after_a_kill() {
-    eventually("the line is signed again in the period that paid it", || {
-        let rent = Rent::with_reference();
-        let first = rent.sign();
-        rent.pay("j", 0, "");
-        rent.shell("mv j old && mkdir j && cp old/000000.step j");
-        let again = rent.sign_with("--restored no");
-        rent.pay("j --restored no", 0, "");
-        assert_eq!(rent.paid(), 2);
-        again == first
+fn a_node_that_plays_an_old_period_again_has_no_paid_line_called_unpaid() {
+    let rent = Rent::with(32, "");
+    rent.leave(AMOUNT);
+    let end = serde_json::from_str::<Transfer>(&rent.sign()).unwrap().payment.expires;
+    rent.outlast_transfers();
+    rent.pay("j", 0, "");
+    rent.shell("rm -r j/receipts");
+    rent.keep_only_step_0();
+    // It has a true proof of everything that it says, but for the barrier.
+    let api = rent.api.clone();
+    let liar = proxy(&rent.api, move |request| {
+        let path = request
+            .split(' ')
+            .nth(1)
+            .filter(|it| it.starts_with("/v1/status") || it.starts_with("/v1/barrier"))?;
+        let mut answer: serde_json::Value = serde_json::from_str(&get(&api, path)).unwrap();
+        answer["height"] = end.into();
+        Some((200, answer.to_string()))
     });
+    let mut run = spawn_at_home(&rent.chain.folder, &rent.command("j", &liar));
+    run.0.wait().unwrap();
+    assert_ne!(rent.outcome(), "unpaid");
+    assert!(rent.chain.folder.read("log").contains("holds 0"), "the run should have believed the old height");
+    assert_eq!(rent.paid(), 1);
 }
 
 #[test]
-fn a_journal_that_is_moved_and_then_lost_pays_no_line_again() {
+fn a_search_goes_on_from_where_a_killed_run_has_come() {
     let rent = Rent::new();
     rent.sign();
-    rent.shell("mv j moved");
-    rent.pay("moved", 0, "");
-    rent.shell("rm -r moved");
-    rent.pay("moved", 3, "lost its steps");
-    // The receipts may be an earlier payout's, if the note is too.
-    rent.pay("moved --restored yes", 0, "dated 20");
-    assert_eq!(rent.paid(), 1);
+    rent.keep_only_step_0();
+    rent.leave(0);
+    // For lack of funds it searches each block of the period, as it comes.
+    let (folder, start) = (&rent.chain.folder, rent.height());
+    let run = spawn_at_home(folder, &rent.command("j", &rent.api));
+    eventually("the search is saved", || folder.path("j/000001.step").exists());
+    drop(run);
+    let (tell, asked) = mpsc::channel();
+    let watched = proxy(&rent.api, move |request| {
+        let from = request.split_once("from=").filter(|_| request.contains("transfers=true"))?.1;
+        let _ = tell.send(from.split(['&', ' ']).next()?.parse::<u64>().unwrap());
+        None
+    });
+    let _run = spawn_at_home(folder, &rent.command("j", &watched));
+    let begun: u64 = rent.id.get().unwrap().split('-').next().unwrap().parse().unwrap();
+    let from = asked.recv_timeout(Duration::from_secs(120)).unwrap();
+    assert!(from > begun + 1, "it reads from {from} again, and the first run began at {start}");
 }
 
 #[test]
@@ -557,127 +603,4 @@ fn a_search_that_the_chain_outruns_stops_and_says_so() {
     });
     rent.pay_at(&slow, "j", 3, "more slowly than the chain");
     assert_eq!(rent.outcome(), "undecided");
-}
-
-#[test]
-fn a_journal_that_was_lost_before_it_signed_pays_nothing_after_its_successor_under_any_name() {
-    let rent = Rent::new();
-    rent.sign();
-    // As a kill just after step 0 leaves them.
-    rent.keep_only_step_0();
-    rent.shell("rm -r home && mv j old");
-    rent.pay("j", 0, "");
-    rent.pay("old", 3, "another journal has begun");
-    assert_eq!(rent.paid(), 1);
-}
-
-#[test]
-fn a_journal_signs_nothing_while_an_old_copy_of_step_0_cannot_be_replaced() {
-    if rustix::process::geteuid().is_root() {
-        // The programs that this thread starts then heed permissions.
-        remove_capability_from_bounding_set(CapabilitySet::DAC_OVERRIDE).unwrap();
-    }
-    let rent = Rent::new();
-    rent.sign();
-    rent.shell("rm -r j");
-    let folder = &rent.chain.folder;
-    let copies = fs::read_dir(folder.path("home/.local/state/tidewater/payouts")).unwrap();
-    let copy = copies.last().unwrap().unwrap().path();
-    let set_mode = |mode| fs::set_permissions(&copy, fs::Permissions::from_mode(mode)).unwrap();
-    for mode in [0o555, 0] {
-        set_mode(mode);
-        rent.pay("j --restored no", 3, copy.to_str().unwrap());
-        set_mode(0o755);
-        assert!(!folder.path("j/000001.step").exists());
-        assert_eq!(rent.paid(), 0);
-    }
-    rent.pay("j --restored no", 0, "");
-    assert_eq!(rent.paid(), 1);
-}
-
-/// A chain, and a user with a home who has paid two lines once. The journal is then put back as it was before: absent.
-struct LostJournal {
-    _devnet: Process,
-    folder: Folder,
-    api: String,
-}
-
-impl LostJournal {
-    fn new() -> Self {
-        let (folder, port, shop) = (Folder::new(), free_ports(2), account_key(101).address());
-        folder.write("rent.csv", format!("{shop},{AMOUNT},May\n{shop},{AMOUNT},\n"));
-        let lost = Self { _devnet: folder.devnet(1, port).0, folder, api: format!("127.0.0.1:{port}") };
-        assert_eq!(lost.pay("journal"), (0, 2));
-        lost.remove("journal");
-        lost
-    }
-
-    fn remove(&self, name: &str) {
-        fs::remove_dir_all(self.folder.path(name)).unwrap();
-    }
-
-    /// The exit status, and how many lines the shop has been paid in all.
-    fn pay(&self, journal: &str) -> (i32, u64) {
-        let Self { folder, api, .. } = self;
-        let mut pay =
-            folder.command(&format!("pay rent.csv --key alice.key --api {api} --journal {journal}"));
-        let status = pay.env("HOME", folder.path("home")).output().unwrap().status;
-        (status.code().unwrap(), balance(folder, account_key(101).address(), api) / AMOUNT)
-    }
-}
-
-#[test]
-fn a_journal_that_has_lost_every_step_pays_no_line_again() {
-    let lost = LostJournal::new();
-    assert_eq!(lost.pay("./journal/ --dry-run"), (3, 2));
-    assert!(!lost.folder.path("journal").exists());
-    assert_eq!(lost.pay("journal"), (3, 2));
-    assert_eq!(lost.pay("journal --restored yes"), (0, 2));
-    assert_eq!(lost.folder.read("journal/results.csv").matches(",paid,").count(), 2);
-    lost.remove("journal");
-    assert_eq!(lost.pay("journal --restored no"), (0, 4));
-}
-
-#[test]
-fn a_lost_journal_pays_no_line_again_from_a_file_that_was_sorted_or_edited() {
-    let (lost, shop) = (LostJournal::new(), account_key(101).address());
-    for lines in [format!("{shop},{AMOUNT},\n{shop},{AMOUNT},May\n"), format!("{shop},{AMOUNT},May\n")] {
-        lost.folder.write("rent.csv", lines);
-        for options in ["", "--dry-run", "--restored yes"] {
-            assert_eq!(lost.pay(&format!("journal {options}")), (3, 2));
-        }
-    }
-    // The file itself was not at fault.
-    assert_eq!(lost.pay("june"), (0, 3));
-}
-
-#[test]
-fn a_lost_journal_without_its_key_does_not_claim_that_nothing_was_sent() {
-    let lost = LostJournal::new();
-    fs::remove_file(lost.folder.path("alice.key")).unwrap();
-    assert_eq!(lost.pay("journal"), (3, 2));
-    assert_eq!(lost.pay("new"), (1, 2));
-}
-
-#[test]
-fn a_journal_that_another_of_its_name_has_replaced_pays_nothing() {
-    let lost = LostJournal::new();
-    assert_eq!(lost.pay("journal --restored yes"), (0, 2));
-    let first = lost.folder.path("journal/000000.step");
-    let backup = fs::read(&first).unwrap();
-    lost.remove("journal");
-    assert_eq!(lost.pay("journal --restored no"), (0, 4));
-    lost.remove("journal");
-    fs::create_dir(lost.folder.path("journal")).unwrap();
-    fs::write(&first, backup).unwrap();
-    assert_eq!(lost.pay("journal --restored yes"), (3, 4));
-}
-
-/// A limit: every file and every block is as it would be for a second payout that is meant, from a new machine.
-#[test]
-fn a_payout_is_paid_again_if_its_journal_and_the_home_folder_both_go_back() {
-    let lost = LostJournal::new();
-    lost.remove("home");
-    assert_eq!(lost.pay("journal --restored yes"), (3, 2));
-    assert_eq!(lost.pay("journal"), (0, 4));
 }

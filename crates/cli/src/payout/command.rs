@@ -1,0 +1,240 @@
+//! The command `pay`: which payout it names, and what it reports.
+
+use std::path::{Path, PathBuf};
+use std::time::Duration;
+
+use anyhow::{Context, Result, anyhow, bail};
+use serde_json::json;
+use tidewater_chain::AccountKey;
+use tidewater_client::{Client, Timing};
+
+use super::journal::Journal;
+use super::plan::{Order, PayoutId, Plan};
+use super::signer::Signer;
+use super::{Run, checks, is_free, is_paid, is_signed, results};
+use crate::block_on;
+use crate::connection::Connection;
+use crate::failure::Failure;
+use crate::output::{Output, progress, quote};
+use crate::signals::interruption;
+use crate::table::{self, Row};
+
+/// Pay every line of a CSV file, exactly once
+///
+/// The columns are address, amount and, if you like, reference. Every line and the total are checked before anything is sent.
+/// A payout has an id, which --dry-run makes. Under one id no line is paid twice, even if the journal is lost. So keep the id,
+/// and if the payout is interrupted, run the same command again.
+#[derive(clap::Args)]
+#[command(
+    after_help = "Example:\n  tidewater pay wages.csv --key treasury.key --journal wages.journal --dry-run\n  \
+    tidewater pay wages.csv --key treasury.key --journal wages.journal --id ID\n\n\
+    Exit status: 0 this payout has paid every line; 1 the dry run of a new payout failed; 2 the command names no payout, and \
+    sent nothing; 3 some lines may be paid and some not, so run it again with the same id."
+)]
+pub(crate) struct Payout {
+    /// The table, with or without a header
+    file: PathBuf,
+    /// The sender's key file
+    #[arg(long, value_name = "FILE", env = "TIDEWATER_KEY")]
+    key: PathBuf,
+    /// The payout's id, as --dry-run printed it. Another id pays the file again [default: send nothing, and print a new id]
+    #[arg(long)]
+    id: Option<PayoutId>,
+    /// The folder that records what is paid, and gets results.csv and the receipts
+    #[arg(long, value_name = "DIR")]
+    journal: PathBuf,
+    // Off by default, for the command is there to pay. Turn it on to review a file. See journal/bulk-payout.md.
+    /// Make every check, and neither send nor write anything
+    #[arg(long)]
+    dry_run: bool,
+    /// For a journal of release 0.2.0, which has no id: it is from a backup, so count the lines that are found on the chain as paid
+    #[arg(long, value_name = "ANSWER", value_parser = ["yes"])]
+    restored: Option<String>,
+    /// How long to wait for the outcomes of each batch, or for a block [default: long enough for a batch to expire]
+    #[arg(long, value_name = "SECONDS")]
+    timeout: Option<u32>,
+    #[command(flatten)]
+    connection: Connection,
+}
+
+impl Payout {
+    pub(crate) fn run(self, out: Output) -> Result<()> {
+        let names_payout = self.id.is_some() || Journal::may_exist(&self.journal);
+        block_on(self.pay(out, names_payout)).map_err(|error| match (names_payout, self.dry_run) {
+            (true, _) => Failure::unfinished(error),
+            (false, true) => error.context("nothing was sent"),
+            (false, false) => Failure::Usage(format!("nothing was sent by this run: {error:#}")).into(),
+        })
+    }
+
+    /// The rows, and a client that waits so long for a batch.
+    async fn inputs(&self) -> Result<(Vec<Row>, Client, Duration)> {
+        let client = self.connection.client()?;
+        let timing = Timing::of(client.chain());
+        // A transfer may live for a whole replay window.
+        let life = client.chain().slot_time() * client.chain().replay_window() as u32;
+        let submit =
+            self.timeout.map_or(timing.submit.max(life * 3 / 2), |it| Duration::from_secs(it.into()));
+        let client = client.with_timing(Timing { submit, ..timing });
+        let read = || table::read(&self.file, table::Kind::Payments, client.chain().currency());
+        let rows = match read() {
+            // An epoch that is not known yet may name the currency.
+            Err(_) if client.chain().currency().is_none() && client.sync_epochs().await.is_ok() => read(),
+            rows => rows,
+        }?;
+        Ok((rows, client, submit))
+    }
+
+    async fn pay(&self, out: Output, names_payout: bool) -> Result<()> {
+        let seed = tidewater_node::read_seed(&self.key)?;
+        let (sender, (rows, client, patience)) =
+            (AccountKey::from_seed(&seed).address(), self.inputs().await?);
+        checks::check_rows(&rows, sender).map_err(|error| anyhow!("{}, {error}", self.file.display()))?;
+        let order = Order::new(client.chain().id(), sender, &rows);
+        let plan = if names_payout { self.named_plan(order)? } else { new_plan(&client, order).await? };
+        let journal = match names_payout && !self.dry_run {
+            true => Journal::open(&self.journal, plan, &rows),
+            false => Journal::read(&self.journal, plan, rows.len()),
+        }?;
+        let run = Run {
+            bar: progress("Paying", rows.len() as u64),
+            searched: journal.searched(client.chain()).into(),
+            journal: journal.into(),
+            signer: Signer::new(&seed, &plan),
+            is_restored: self.restored.is_some(),
+            knows_unpaid: false.into(),
+            reasons: Default::default(),
+            client,
+            plan,
+            rows,
+            patience,
+        };
+        match (names_payout, self.dry_run) {
+            (true, false) => self.finish(out, &run).await,
+            (true, true) => {
+                run.catch_up().await?;
+                self.rehearse(out, &run, None).await
+            }
+            (false, _) => self.rehearse(out, &run, plan.id()).await,
+        }
+    }
+
+    /// A journal alone names only a payout that has no id, for it may be last month's.
+    fn named_plan(&self, order: Order) -> Result<Plan> {
+        let (name, found) = (self.journal.display(), Journal::plan_in(&self.journal, &order)?);
+        if let Some(id) = self.id {
+            return Plan::new(order, id);
+        }
+        let plan = found.with_context(|| format!("cannot read {name}"))?;
+        if let Some(id) = plan.id().filter(|_| !self.dry_run) {
+            bail!(
+                "{name} is the journal of a payout that began at height {}. To finish that one, add `--id {id}`. A new \
+                 payout needs another folder for --journal",
+                plan.begun
+            );
+        }
+        Ok(plan)
+    }
+
+    /// Says what a run would do. Nothing has been signed under a `new_id`, for nobody has seen it yet.
+    async fn rehearse(&self, out: Output, run: &Run, new_id: Option<PayoutId>) -> Result<()> {
+        let (account, schedule) = run.check().await?;
+        let (balance, fees) = (account.balance, checks::fees(&run.client, &account, schedule?.places.len()));
+        let (lines, paid, free) = (run.rows.len(), run.places(is_paid).len(), run.places(is_free));
+        let total = checks::total(run.rows_at(&free));
+        let with_fees = if fees > 0 { format!(" and {fees} in fees") } else { String::new() };
+        // It does not wait for what a lost step may have signed.
+        let (to_pay, unpaid) = (free.len(), if new_id.is_some() { lines } else { 0 });
+        let (undecided, signed) = (lines - paid - unpaid, run.places(is_signed));
+        let (to_resend, signed_total) = (signed.len(), checks::total(run.rows_at(&signed)));
+        let resending = match to_resend {
+            0 => String::new(),
+            _ => format!("It would also finish {to_resend} signed lines, {signed_total} in all.\n"),
+        };
+        run.bar.finish_and_clear();
+        let summary = format!(
+            "Would pay {to_pay} of {lines} lines, {total} in all{with_fees}, from a balance of {balance}.\n{}",
+            new_id.map_or_else(
+                || format!("{resending}Already paid: {paid}. Undecided: {undecided}. This run sent nothing."),
+                |id| self.invitation(id)
+            )
+        );
+        if !self.dry_run {
+            bail!("a payout needs its --id.\n{summary}");
+        }
+        out.show(
+            &summary,
+            &json!({
+                "lines": lines, "paid": paid, "undecided": undecided, "unpaid": unpaid, "would_pay": to_pay,
+                "would_pay_total": total.to_string(), "fees": fees.to_string(), "balance": balance.to_string(),
+                "signed": to_resend, "signed_total": signed_total.to_string(),
+                // A script that asks for a new id must not be handed an earlier payout's.
+                "id": new_id.or(self.id).map(|id| id.to_string()),
+            }),
+        )
+    }
+
+    /// Tells how to begin the payout `id`, with this very command.
+    fn invitation(&self, id: PayoutId) -> String {
+        let (mut given, mut words) = (std::env::args_os(), Vec::new());
+        while let Some(word) = given.next() {
+            match word.as_encoded_bytes() {
+                // A URL may hold a secret.
+                b"--api" => drop(given.next()),
+                bytes if bytes == b"--dry-run" || bytes.starts_with(b"--api=") => {}
+                _ => words.push(quote(Path::new(&word))),
+            }
+        }
+        let options_end = words.iter().position(|word| word == "--").unwrap_or(words.len());
+        words.insert(options_end, format!("--api {} --id {id}", self.connection.api.to_paste()));
+        format!(
+            "This run sent nothing. If you have begun this payout before, go on with its id or its journal: a new id pays \
+             every line again.\nTo begin it, keep this command, and run it until it ends with status 0:\n  {}",
+            words.join(" ")
+        )
+    }
+
+    async fn finish(&self, out: Output, run: &Run) -> Result<()> {
+        let (before, path) = (run.places(is_paid).len(), self.journal.join("results.csv"));
+        run.bar.set_position(before as u64);
+        if path.exists() {
+            // After a kill, an earlier run's table would call lines unpaid that this run has paid.
+            std::fs::remove_file(&path).with_context(|| format!("cannot remove {}", path.display()))?;
+        }
+        let stop = interruption()?;
+        let ended = tokio::select! {
+            ended = run.pay_all() => ended,
+            _ = stop => Err(anyhow!("interrupted")),
+        };
+        run.bar.finish_and_clear();
+        if ended.is_err() {
+            // It only spares the next run some reading.
+            let _ = run.save_search();
+        }
+        let written = results::write(&path, run);
+        let (lines, total) = (run.rows.len(), checks::total(&run.rows));
+        let paid = run.places(is_paid).len();
+        let undecided = if run.knows_unpaid.get() { run.places(is_signed).len() } else { lines - paid };
+        ended.and(written).map_err(|error| {
+            anyhow!(
+                "{error:#}\nOf {lines} lines, {paid} are paid, {undecided} undecided and {} unpaid. Run the same command \
+                 again, and pay no undecided line in any other way.",
+                lines - paid - undecided
+            )
+        })?;
+        out.show(
+            &format!(
+                "All {lines} lines are paid, {total} in all; {before} had their receipts before this run.\nResults: {}",
+                path.display()
+            ),
+            &json!({ "lines": lines, "paid": paid, "paid_before": before, "total": total.to_string(), "results": path.to_string_lossy() }),
+        )
+    }
+}
+
+async fn new_plan(client: &Client, order: Order) -> Result<Plan> {
+    let (begun, latest) = (client.current_height().await?, client.expiry().await?);
+    // Payouts that share a line and their periods must take turns, so those that begin together should differ.
+    let first_expiry = latest - rand::random_range(0..=latest.saturating_sub(begun) / 5);
+    Plan::new(order, PayoutId::new(&order, begun, first_expiry, rand::random()))
+}

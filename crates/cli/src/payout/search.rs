@@ -1,0 +1,139 @@
+//! A journal may be lost, or lack its last steps, and nothing in it shows that. The chain has what those steps paid.
+
+use std::collections::HashMap;
+use std::time::{Duration, Instant};
+
+use anyhow::{Result, bail};
+use rayon::prelude::*;
+use tidewater_chain::{Address, Height, Payment, Receipt, Reference, Transfer};
+use tidewater_client::{Blocks, Error, Fault, ProvenBlock};
+
+use super::journal::State;
+use super::{Run, is_free, lacks_receipt};
+use crate::dates::date;
+use crate::output::progress;
+
+/// How often every node is asked for a block that the chain has.
+const ATTEMPTS: usize = 3;
+/// A search that is killed loses about so much of its work.
+const SAVE_INTERVAL: Duration = Duration::from_secs(2);
+
+/// What all of a row's transfers have in common.
+type Terms = (Address, Address, u64, Reference);
+
+fn terms(payment: &Payment) -> Terms {
+    (payment.sender, payment.receiver, payment.amount, payment.reference)
+}
+
+impl Run {
+    /// Looks for the rows without a receipt in every block so far.
+    pub(super) async fn catch_up(&self) -> Result<()> {
+        if self.places(lacks_receipt).is_empty() {
+            return Ok(());
+        }
+        self.search_through(self.client.current_height().await?).await
+    }
+
+    /// Looks for the rows without a receipt in whole blocks, which takes no node's word. It waits for `through`.
+    pub(super) async fn search_through(&self, through: Height) -> Result<()> {
+        if self.searched.get() >= through {
+            return Ok(());
+        }
+        let places = self.places(lacks_receipt);
+        let entry = |&place: &usize| (terms(&self.plan.payment(place, &self.rows[place], 0)), place);
+        let mut wanted = HashMap::from_iter(places.iter().map(entry));
+        let expiry = |&place: &usize| match self.journal.borrow().states()[place] {
+            State::Expired(expires) => expires,
+            _ => 0,
+        };
+        // A row has one transfer in each period, so the proof of its expiry spares the reading of that period.
+        let expired = places.iter().map(expiry).min().unwrap_or_default();
+        if expired > self.searched.get() {
+            self.searched.set(self.client.height().await?.clamp(self.searched.get(), expired));
+        }
+        let first = self.searched.get() + 1;
+        let bar = progress("Searching the blocks", (through + 1).saturating_sub(first));
+        let (mut blocks, mut saved_at) = (self.client.blocks(first), Instant::now());
+        while self.searched.get() < through && !wanted.is_empty() {
+            let height = self.searched.get() + 1;
+            self.search_block(&self.next_block(&mut blocks, height).await?, &mut wanted)?;
+            self.searched.set(height);
+            bar.inc(1);
+            if saved_at.elapsed() >= SAVE_INTERVAL {
+                self.save_search()?;
+                saved_at = Instant::now();
+            }
+        }
+        self.searched.set(self.searched.get().max(through));
+        Ok(())
+    }
+
+    /// Lets the next run go on from where this one has come.
+    pub(super) fn save_search(&self) -> Result<()> {
+        let mut journal = self.journal.borrow_mut();
+        let is_further = self.searched.get() > journal.searched(self.client.chain());
+        if is_further { journal.save_search(self.searched.get()) } else { Ok(()) }
+    }
+
+    /// Settles the `wanted` rows for which `block` has this payout's own transfer.
+    fn search_block(&self, block: &ProvenBlock, wanted: &mut HashMap<Terms, usize>) -> Result<()> {
+        let (signer, expires) = (&self.signer, self.periods().expiry_in(block.proof().header.height));
+        let own = |(index, transfer): (usize, &Transfer)| {
+            let place = *wanted.get(&terms(&transfer.payment))?;
+            (*transfer == signer.sign(Payment { expires, ..transfer.payment }))
+                .then(|| (place, block.receipt(index).expect("the block has that transfer")))
+        };
+        let found: Vec<_> = block.block().body().transfers().par_iter().enumerate().filter_map(own).collect();
+        for (place, receipt) in &found {
+            self.check_owner(*place, receipt)?;
+            wanted.remove(&terms(&receipt.transfer.payment));
+        }
+        self.bar.inc(found.len() as u64);
+        self.journal.borrow_mut().settle(&found, &[])
+    }
+
+    /// A stall is waited out, but a block that the nodes have dropped is not.
+    async fn next_block(&self, blocks: &mut Blocks, height: Height) -> Result<ProvenBlock> {
+        let (began, mut refusals) = (Instant::now(), 0);
+        loop {
+            let error = match blocks.next().await {
+                Ok(block) => return Ok(block),
+                Err(error) => error,
+            };
+            let is_silence = |fault: &Fault| matches!(fault, Fault::TimedOut | Fault::Unreachable(_));
+            let is_silent =
+                matches!(&error, Error::Unanswered(faults) if faults.iter().all(|it| is_silence(&it.1)));
+            refusals +=
+                usize::from(!is_silent && self.client.current_height().await.is_ok_and(|now| now > height));
+            let advice = if refusals == ATTEMPTS {
+                "Name a follower that keeps that block with --api."
+            } else if began.elapsed() >= self.patience {
+                "The chain has stalled, or its nodes are out of reach."
+            } else {
+                continue;
+            };
+            bail!(
+                "cannot search block {height} for lines that this journal has no record of: {error}\n{advice}"
+            );
+        }
+    }
+
+    /// A payout without an id signs as every other does. If a row brings its own reference, and the journal has no record of
+    /// signing it, only the user knows whose transfer it is.
+    fn check_owner(&self, place: usize, receipt: &Receipt) -> Result<()> {
+        let (row, header) = (&self.rows[place], &receipt.block.header);
+        let is_unmarked = self.plan.id().is_none() && row.reference.is_some();
+        if is_unmarked && !self.is_restored && is_free(&self.journal.borrow().states()[place]) {
+            bail!(
+                "line {}: this account made the same payment at height {}, dated {}, in transfer {}, and the journal has \
+                 no record of it.\nIf the journal was restored from a backup, add `--restored yes` to count such lines as \
+                 paid.",
+                row.line,
+                header.height,
+                date(header.time.unix_ms),
+                receipt.transfer.id(&self.client.chain().id())
+            );
+        }
+        Ok(())
+    }
+}
