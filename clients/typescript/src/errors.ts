@@ -112,10 +112,15 @@ export class Problem extends Error {
 export const hasCode = (failure: unknown, codes: string[]): boolean =>
   failure instanceof Problem && codes.includes(failure.code);
 
-/** Without its password, and without its path, which may hold a token. */
+/** A part of a host's name that looks random: 16 letters and digits in a row, or a UUID. */
+const mayBeKey = (label: string): boolean =>
+  /^[0-9a-f-]{36}$/.test(label) || label.split(/[-_]/).some((word) => word.length >= 16 && /\d/.test(word));
+
+/** Without its password, and without its path or any part of its host that may hold a token. */
 function shown(api: string): string {
-  const { origin, pathname } = new URL(api);
-  return pathname === "/" ? origin : `${origin}/...`;
+  const url = new URL(api);
+  const origin = url.origin.replace(/[\w-]+/g, (label) => (mayBeKey(label) ? "..." : label));
+  return url.pathname === "/" ? origin : `${origin}/...`;
 }
 
 /** Nobody gave a good answer. A submitted transfer **may still take effect**: submit the same one again. */

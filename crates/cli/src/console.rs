@@ -12,6 +12,7 @@ use std::time::Duration;
 
 use anyhow::{Context, Result};
 use parking_lot::{Condvar, Mutex};
+use tidewater_node::secrets;
 
 /// Beyond so many the oldest is dropped, for the last words matter most.
 const MAX_UNWRITTEN_LINES: usize = 4096;
@@ -19,7 +20,8 @@ const MAX_UNWRITTEN_LINES: usize = 4096;
 const LAST_WORDS_PATIENCE: Duration = Duration::from_secs(1);
 
 pub(crate) static STDOUT: Stream = Stream::new(|line| io::stdout().write_all(line));
-pub(crate) static STDERR: Stream = Stream::new(|line| io::stderr().write_all(line));
+pub(crate) static STDERR: Stream =
+    Stream::new(|line| io::stderr().write_all(secrets::hide(&String::from_utf8_lossy(line)).as_bytes()));
 
 /// From now on no write to either stream fails or waits, not even that of a panic.
 pub(crate) fn detach() -> Result<()> {

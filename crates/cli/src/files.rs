@@ -7,9 +7,9 @@ use serde::Serialize;
 use serde::de::DeserializeOwned;
 use tidewater_chain::{Chain, Genesis};
 use tidewater_node::files::{self, unreadable};
-pub(crate) use tidewater_node::files::{decode, folder_of, sync};
+pub(crate) use tidewater_node::files::{decode, folder_of, sync, through_links};
 
-use crate::output::escaped;
+use crate::output::unparsed;
 
 /// The one file that a client trusts.
 #[derive(clap::Args)]
@@ -22,7 +22,7 @@ pub(crate) struct GenesisFile {
 pub(crate) fn read_chain(path: &Path) -> Result<Chain> {
     let json = files::read_genesis(path, "name it with --genesis")?;
     let chain = Genesis::from_json(json.as_bytes()).and_then(crate::checked::open);
-    chain.map_err(escaped).with_context(|| path.display().to_string())
+    chain.map_err(unparsed).with_context(|| path.display().to_string())
 }
 
 pub(crate) fn read_text(path: &Path) -> Result<String> {
@@ -35,7 +35,7 @@ pub(crate) fn read_bytes(path: &Path) -> Result<Vec<u8>> {
 
 /// Reads the JSON of `what`, such as "a receipt".
 pub(crate) fn read_json<T: DeserializeOwned>(path: &Path, what: &str) -> Result<T> {
-    serde_json::from_str(&read_text(path)?).map_err(escaped).with_context(|| {
+    serde_json::from_str(&read_text(path)?).map_err(unparsed).with_context(|| {
         format!("{} does not hold {what}; check the path, or get the file again", path.display())
     })
 }
@@ -52,6 +52,7 @@ pub(crate) fn create(path: &Path, bytes: &[u8]) -> Result<()> {
 
 /// Writes a file that holds no secret, in one step, in the place of any that is there.
 pub(crate) fn replace(path: &Path, bytes: &[u8]) -> std::io::Result<()> {
+    let path = &through_links(path)?;
     let draft = path.with_added_extension(format!("{:016x}", rand::random::<u64>()));
     files::create(&draft, bytes, 0o666)?;
     std::fs::rename(&draft, path).inspect_err(|_| drop(std::fs::remove_file(&draft)))?;

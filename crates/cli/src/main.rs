@@ -1,5 +1,6 @@
 //! The `tidewater` program.
 
+mod arguments;
 mod attempt;
 mod checked;
 mod connection;
@@ -120,7 +121,7 @@ enum Command {
 }
 
 fn main() -> ExitCode {
-    let cli = Cli::parse();
+    let cli: Cli = arguments::parse();
     let out = Output { json: cli.json };
     let status = cli.command.run(out).unwrap_or_else(|error| {
         out.error(&error);

@@ -7,6 +7,7 @@ use std::time::Duration;
 use anyhow::{Context, Result};
 use indicatif::{ProgressBar, ProgressFinish, ProgressStyle};
 use serde_json::{Value, json};
+use tidewater_node::secrets;
 
 use crate::console::{STDERR, STDOUT};
 use crate::failure;
@@ -32,6 +33,11 @@ impl Output {
     /// Says why the result is slow to come.
     pub(crate) fn waiting(self, text: &str) {
         note(&if self.json { ascii(&json!({ "waiting": text })) } else { text.to_owned() });
+    }
+
+    /// Says how an input was understood.
+    pub(crate) fn remark(self, text: &str) {
+        note(&if self.json { ascii(&json!({ "note": text })) } else { text.to_owned() });
     }
 
     /// Says as of which height a list is complete, for a node that is cut off gives an old one.
@@ -68,6 +74,11 @@ pub(crate) fn escaped(error: impl Into<anyhow::Error>) -> anyhow::Error {
         _ => letter.escape_debug().to_string(),
     };
     anyhow::Error::msg(format!("{:#}", error.into()).chars().map(escape).collect::<String>())
+}
+
+/// A parser's error, which may quote a stranger's file, or a key that was given in its place.
+pub(crate) fn unparsed(error: impl Into<anyhow::Error>) -> anyhow::Error {
+    anyhow::Error::msg(secrets::without_keys(&escaped(error).to_string()))
 }
 
 /// Prints a line. A reader that has had enough, such as `head`, is no error.

@@ -14,6 +14,7 @@ use tidewater_client::{Client, Endpoint, ProvenBlock, within};
 use tidewater_node::{Config, restore_block, wanted_blocks};
 use tokio::task::spawn_blocking;
 
+use crate::connection::UrlParser;
 use crate::files;
 use crate::output::{Output, spinner};
 
@@ -35,7 +36,7 @@ const BUSY_RETRIES: u32 = 30;
 )]
 pub(crate) struct Restore {
     /// Followers, or any nodes that serve the blocks, separated by commas
-    #[arg(long, value_name = "URL", value_delimiter = ',', required = true)]
+    #[arg(long, value_name = "URL", value_delimiter = ',', required = true, value_parser = UrlParser)]
     from: Vec<Endpoint>,
     /// Take the volumes that hold these blocks, even if this validator has its own share of them
     #[arg(long, value_name = "FIRST[-LAST]", value_parser = parse_heights)]

@@ -122,7 +122,9 @@ impl Fault {
         let causes = std::iter::successors(error.source(), |cause| cause.source());
         let cause = causes.last().map_or_else(|| error.to_string(), ToString::to_string);
         // A TLS error may list the names in a certificate.
-        Self::Unreachable(cause.replace(|letter| !matches!(letter, ' '..='~'), "?"))
+        Self::Unreachable(
+            crate::location::without_host_keys(&cause).replace(|letter| !matches!(letter, ' '..='~'), "?"),
+        )
     }
 
     /// Says only where, for serde's own message quotes the answer.

@@ -1,4 +1,5 @@
-//! Where an API is. Providers put a password or a key in the URL, so only its scheme, host and port are ever shown.
+//! Where an API is. Providers put a password or a key in the URL, so only its scheme, host and port are ever shown,
+//! and of the host nothing that looks like a key.
 
 use std::fmt;
 use std::str::FromStr;
@@ -6,6 +7,7 @@ use std::str::FromStr;
 use base64::prelude::{BASE64_STANDARD, Engine};
 use hyper::header::AUTHORIZATION;
 use hyper::http::request::Builder;
+use hyper::http::uri::Authority;
 use hyper::{Method, Request, Uri};
 use percent_encoding::percent_decode_str;
 
@@ -33,7 +35,7 @@ impl Location {
     }
 
     pub(crate) fn has_secret(&self) -> bool {
-        !self.path.is_empty() || self.credentials.is_some()
+        !self.path.is_empty() || self.credentials.is_some() || without_host_keys(&self.origin) != self.origin
     }
 
     pub(crate) fn request(&self, method: Method, route: &str) -> Builder {
@@ -49,13 +51,35 @@ impl Location {
         let (user, place) =
             authority.rsplit_once('@').map_or((None, authority), |(user, it)| (Some(user), it));
         // A password with a bare comma, slash or hash in it would otherwise pass, in part, for a host and a port.
-        let is_whole = (place == uri.host()? || uri.port().is_some()) && !uri.path().contains('@');
+        let is_whole = has_host_and_good_port(uri.authority()?) && !uri.path().contains('@');
         (is_whole && !text.contains(['?', '#'])).then(|| Self {
             origin: format!("{scheme}://{place}"),
             path: uri.path().trim_end_matches('/').to_owned(),
             credentials: user.map(basic_credentials),
         })
     }
+}
+
+/// A port that is no number up to 65535 would pass for the scheme's default.
+pub(crate) fn has_host_and_good_port(authority: &Authority) -> bool {
+    let (host, place) = (authority.host(), authority.as_str().rsplit('@').next());
+    !host.is_empty() && (place == Some(host) || authority.port().is_some())
+}
+
+/// Whether a part of a host's name looks random: 16 letters and digits in a row, or a UUID.
+fn may_be_key(label: &str) -> bool {
+    let is_random = |word: &str| word.len() >= 16 && word.contains(|it: char| it.is_ascii_digit());
+    let is_uuid = label.len() == 36 && label.bytes().all(|it| it.is_ascii_hexdigit() || it == b'-');
+    is_uuid || label.split(|it: char| !it.is_ascii_alphanumeric()).any(is_random)
+}
+
+/// `text` with `...` for each such part of a host's name.
+pub(crate) fn without_host_keys(text: &str) -> String {
+    let ends_label = |letter: char| !letter.is_ascii_alphanumeric() && !"-_".contains(letter);
+    String::from_iter(text.split_inclusive(ends_label).flat_map(|piece| {
+        let label = piece.trim_end_matches(ends_label);
+        [if may_be_key(label) { "..." } else { label }, &piece[label.len()..]]
+    }))
 }
 
 /// As RFC 7617 has them.
@@ -74,7 +98,7 @@ impl FromStr for Location {
 
 impl fmt::Display for Location {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
-        write!(f, "{}{}", self.origin, if self.path.is_empty() { "" } else { "/..." })
+        write!(f, "{}{}", without_host_keys(&self.origin), if self.path.is_empty() { "" } else { "/..." })
     }
 }
 
@@ -94,6 +118,12 @@ mod tests {
             (" 127.0.0.1:8700/ ", "http://127.0.0.1:8700"),
             ("https://shop:secret@node.example", "https://node.example"),
             ("shop:se@cret@[::1]:8700/secret/", "http://[::1]:8700/..."),
+            ("https://k3y0123456789abcdef.node.example:8700", "https://....node.example:8700"),
+            ("123e4567-e89b-42d3-a456-426614174000.example", "http://....example"),
+            (
+                "tidewater-validator-12.eu-central-1.example",
+                "http://tidewater-validator-12.eu-central-1.example",
+            ),
             ("https://secret@node.example/v2/secret", "https://node.example/..."),
         ] {
             let location: Location = text.parse().unwrap();

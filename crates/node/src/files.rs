@@ -109,6 +109,19 @@ pub fn sync(path: &Path) -> io::Result<()> {
     [path, folder_of(path)].into_iter().try_for_each(|it| File::open(it)?.sync_all())
 }
 
+/// The file that `path` leads to, which need not exist. A rename onto a link would replace the link, and leave that file behind.
+pub fn through_links(path: &Path) -> io::Result<PathBuf> {
+    // This fails on a loop of links.
+    path.try_exists()?;
+    match fs::read_link(path) {
+        Ok(target) => through_links(&folder_of(path).join(target)),
+        Err(error) if matches!(error.kind(), io::ErrorKind::InvalidInput | io::ErrorKind::NotFound) => {
+            Ok(path.into())
+        }
+        Err(error) => Err(error),
+    }
+}
+
 /// The folder that holds `path`.
 pub fn folder_of(path: &Path) -> &Path {
     path.parent().filter(|folder| !folder.as_os_str().is_empty()).unwrap_or(Path::new("."))

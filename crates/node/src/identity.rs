@@ -2,12 +2,12 @@
 
 use std::sync::Arc;
 
-use anyhow::{Context, Result, bail, ensure};
-use tidewater_chain::{Chain, Genesis, GenesisError, Hash, ValidatorId, ValidatorKeys};
+use anyhow::{Context, Result, anyhow, bail, ensure};
+use tidewater_chain::{Chain, Genesis, Hash, ValidatorId, ValidatorKeys};
 use tidewater_store::Owner;
 
 use crate::sources::Sources;
-use crate::{Config, ValidatorKey, files};
+use crate::{Config, ValidatorKey, files, secrets};
 
 pub(crate) struct Identity {
     pub(crate) chain: Arc<Chain>,
@@ -68,11 +68,11 @@ fn check_moved(chain: &Chain, config: &Config) -> Result<()> {
 }
 
 /// A data folder exists only for a genesis that has passed, so a restart skips a millisecond a validator.
-fn open_chain(json: &[u8], config: &Config) -> Result<Chain, GenesisError> {
-    let genesis = Genesis::from_json(json)?;
+fn open_chain(json: &[u8], config: &Config) -> Result<Chain> {
+    let genesis = Genesis::from_json(json).map_err(|it| anyhow!(secrets::without_keys(&it.to_string())))?;
     if tidewater_store::chain_id(&config.data_dir) == Some(genesis.chain_id()) {
-        Chain::reopen(genesis)
+        Ok(Chain::reopen(genesis)?)
     } else {
-        Chain::new(genesis)
+        Ok(Chain::new(genesis)?)
     }
 }

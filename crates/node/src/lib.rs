@@ -21,6 +21,7 @@ mod node;
 mod operator;
 mod peers;
 mod runtime;
+pub mod secrets;
 mod sightings;
 mod sources;
 pub mod trace;

@@ -1,0 +1,59 @@
+//! Parsing the command line, so that no error, log or help shows a secret that is in it or in a variable.
+
+use std::env;
+use std::ffi::OsStr;
+
+use clap::{ArgMatches, Command, Parser};
+use tidewater_chain::{Hash, TransferId};
+use tidewater_node::secrets;
+
+use crate::output;
+
+/// As [`Parser::parse`] does.
+pub(crate) fn parse<T: Parser>() -> T {
+    let parsed = without_variables_values(T::command()).try_get_matches().and_then(|matches| {
+        suspect_values(&matches);
+        T::from_arg_matches(&matches)
+    });
+    parsed.unwrap_or_else(|error| refuse(&error))
+}
+
+fn without_variables_values(command: Command) -> Command {
+    command
+        .mut_args(|it| if it.get_env().is_some() { it.hide_env_values(true) } else { it })
+        .mut_subcommands(without_variables_values)
+}
+
+fn suspect_values(matches: &ArgMatches) {
+    for id in matches.ids().map(clap::Id::as_str) {
+        let is_public =
+            matches.try_get_many::<Hash>(id).is_ok() || matches.try_get_many::<TransferId>(id).is_ok();
+        for value in matches.get_raw(id).into_iter().flatten().filter(|_| !is_public) {
+            secrets::suspect(&value.to_string_lossy());
+        }
+    }
+    matches.subcommand().inspect(|(_, it)| suspect_values(it));
+}
+
+/// Nothing says what a refused word was meant to be, so a URL without its scheme, or a part of one, is hidden too.
+fn refuse(error: &clap::Error) -> ! {
+    let is_ours = |name: &OsStr| name.as_encoded_bytes().starts_with(b"TIDEWATER_");
+    let variables = env::vars_os().filter_map(|(name, value)| is_ours(&name).then_some(value));
+    for word in env::args_os().skip(1).chain(variables) {
+        let word = word.to_string_lossy();
+        let value = word.split_once('=').filter(|_| word.starts_with("--")).map_or(&*word, |(_, it)| it);
+        secrets::suspect(value);
+        for part in value.split(',').chain([value]) {
+            let host = part.split_once(['/', '?']).map_or("", |(it, _)| it.trim_matches(['.', ':']));
+            if part.contains('@') || host.contains(['.', ':']) {
+                secrets::condemn(part);
+            }
+        }
+    }
+    let message = error.render().to_string();
+    if !error.use_stderr() || secrets::hide(&message) == message {
+        error.exit();
+    }
+    output::note(message.trim_end());
+    std::process::exit(error.exit_code())
+}
