@@ -67,7 +67,7 @@ impl Assemble {
         let start_ms = self.start.start_ms(made_ms.into_iter())?;
         let currency = self.money.rules.currency()?;
         let allocations =
-            self.balances.as_ref().map_or(Ok(Vec::new()), |path| read_balances(path, currency))?;
+            self.balances.as_ref().map_or(Ok(Vec::new()), |path| read_balances(path, currency, out))?;
         ensure!(
             allocations.iter().all(|it| Some(it.address) != self.money.issuer),
             "the issuer has an opening balance, which it could never spend; remove its line"
@@ -172,8 +172,13 @@ fn read_members(files: &[(PathBuf, Stake)]) -> Result<Vec<(Member, Option<UnixMs
 }
 
 /// The opening balances, by address.
-fn read_balances(path: &Path, currency: Option<tidewater_chain::Currency>) -> Result<Vec<Allocation>> {
-    let (name, mut rows) = (path.display(), table::read(path, table::Kind::Balances, currency)?);
+fn read_balances(
+    path: &Path,
+    currency: Option<tidewater_chain::Currency>,
+    out: Output,
+) -> Result<Vec<Allocation>> {
+    let (name, mut rows) =
+        (path.display(), table::read_and_tell(path, table::Kind::Balances, currency, out)?);
     rows.sort_unstable_by_key(|row| (row.address, row.line));
     if let Some([one, other]) = rows.windows(2).find(|pair| pair[0].address == pair[1].address) {
         bail!(

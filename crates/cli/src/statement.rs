@@ -77,16 +77,18 @@ impl ListTransfers {
             Err(error) => (client.balance_since(&self.address, 0).await?, Some(error)),
         };
         let listed = self.list(&client, account.height, account.balance, out).await;
-        listed.map_err(|error| error.downcast().map_or_else(|it| it, |it| with_remedy(it, self.from)))?;
-        doubt
-            .map_or(Ok(()), Err)
-            .with_context(|| format!("there may be more after height {}", account.height))?;
-        out.reached(account.height);
+        let reached =
+            listed.map_err(|error| error.downcast().map_or_else(|it| it, |it| with_remedy(it, self.from)))?;
+        doubt.map_or(Ok(()), Err).with_context(|| format!("there may be more after height {reached}"))?;
+        out.reached(reached);
         Ok(())
     }
 
     /// Balances are worked out backwards from the one at `through`, so all transfers up to there are read.
-    async fn list(&self, client: &Client, mut through: Height, balance: u64, out: Output) -> Result<()> {
+    ///
+    /// Gives the height up to which `--until` has left nothing out.
+    async fn list(&self, client: &Client, mut through: Height, balance: u64, out: Output) -> Result<Height> {
+        let mut reached = through;
         let mut first = self.from.max(Position::start_of(1));
         if first.height > through + 1 {
             // This says how far the followers have come.
@@ -100,7 +102,7 @@ impl ListTransfers {
         let mut blocks = if self.newest.is_some() { FIRST_STEP_BLOCKS } else { Height::MAX };
         loop {
             let from = first.max(Position::start_of((through + 1).saturating_sub(blocks)));
-            let (mut rows, change) = self.read(client, from, through, out).await?;
+            let (mut rows, change) = self.read(client, from, through, &mut reached, out).await?;
             header.take().map_or(Ok(()), output::print)?;
             balance -= change;
             blocks = if rows.len() < ROWS_PER_STEP { blocks.saturating_mul(2) } else { blocks.div_ceil(2) };
@@ -111,18 +113,20 @@ impl ListTransfers {
             left -= rows.len();
             rows.into_iter().try_for_each(|row| output::print(&self.line(client, row, balance)?))?;
             if left == 0 || from == first {
-                return Ok(());
+                return Ok(reached);
             }
             through = from.height - 1;
         }
     }
 
-    /// The rows from `from` to the height `through`, and the change in the balance over all of that.
+    /// The rows from `from` to the height `through`, and the change in the balance over all of that. It lowers `reached`
+    /// to before any transfer that is too late for `--until`.
     async fn read(
         &self,
         client: &Client,
         mut from: Position,
         through: Height,
+        reached: &mut Height,
         out: Output,
     ) -> Result<(Vec<Row>, i128)> {
         let (mut rows, mut change) = (Vec::new(), 0);
@@ -133,6 +137,9 @@ impl ListTransfers {
             for receipt in receipts {
                 let (payment, time) = (receipt.transfer.payment, receipt.block.header.time);
                 change += self.change(client.chain().money_at(receipt.block.header.height), &payment);
+                if self.until.is_some_and(|until| time.unix_ms >= until) {
+                    *reached = (receipt.block.header.height - 1).min(*reached);
+                }
                 match (self.is_listed(&receipt), out.json, self.newest) {
                     (false, ..) => {}
                     (true, true, None) => out.show("", &json!(receipt))?,

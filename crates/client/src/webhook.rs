@@ -11,10 +11,12 @@ use hyper::{Request, Uri};
 use ring::hmac;
 
 use crate::Fault;
+use crate::location::has_host_and_good_port;
 use crate::transport::Pool;
 
 const ANSWER_TIME: Duration = Duration::from_secs(30);
-/// An answer is read so far, only so that its connection can be used again.
+/// An answer's body is read so far and so long, only so that its connection can be used again.
+const BODY_TIME: Duration = Duration::from_millis(50);
 const MAX_ANSWER_BYTES: usize = 64 << 10;
 const LEAST_SECRET_BYTES: usize = 24;
 
@@ -22,7 +24,9 @@ const LEAST_SECRET_BYTES: usize = 24;
 #[derive(Debug, Clone, PartialEq, Eq, thiserror::Error)]
 pub enum WebhookError {
     /// The text is no URL of a webhook.
-    #[error("write the webhook as http://HOST/PATH or https://HOST/PATH, with no user or password")]
+    #[error(
+        "write the webhook as http://HOST[:PORT]/PATH or https://HOST[:PORT]/PATH, with a port up to 65535, and no user or password"
+    )]
     BadUrl,
     /// The text is no secret.
     #[error(
@@ -73,9 +77,10 @@ impl Webhook {
     /// It connects only when there is something to post.
     pub fn new(url: &str, secret: WebhookSecret) -> Result<Self, WebhookError> {
         let url: Uri = url.trim().parse().map_err(|_| WebhookError::BadUrl)?;
-        let has_user = url.authority().is_none_or(|it| it.as_str().contains('@'));
+        let is_plain =
+            url.authority().is_some_and(|it| !it.as_str().contains('@') && has_host_and_good_port(it));
         match url.scheme_str() {
-            Some(scheme @ ("http" | "https")) if !has_user => {
+            Some(scheme @ ("http" | "https")) if is_plain => {
                 Ok(Self { http: Pool::new(scheme == "https"), url, secret })
             }
             _ => Err(WebhookError::BadUrl),
@@ -91,17 +96,52 @@ impl Webhook {
             .header("webhook-timestamp", now)
             .header("webhook-signature", self.secret.sign(id, now, &json));
         let attempt = async {
-            let response =
-                self.http.send(request.body(Full::new(json).boxed()).map_err(Fault::unreachable)?).await?;
-            let status = response.status();
-            let _ = Limited::new(response.into_body(), MAX_ANSWER_BYTES).collect().await;
-            Ok(status)
+            self.http.send(request.body(Full::new(json).boxed()).map_err(Fault::unreachable)?).await
         };
         match crate::within(ANSWER_TIME, attempt).await {
-            Ok(status) if status.is_success() => Ok(()),
-            Ok(status) => Err(WebhookError::Refused(status.as_u16())),
+            Ok(response) => {
+                let status = response.status();
+                let body = Limited::new(response.into_body(), MAX_ANSWER_BYTES).collect();
+                drop(tokio::time::timeout(BODY_TIME, body).await);
+                status.is_success().then_some(()).ok_or(WebhookError::Refused(status.as_u16()))
+            }
             Err(Fault::Unreachable(cause)) => Err(WebhookError::Unreachable(cause)),
             Err(_) => Err(WebhookError::Unreachable(format!("no answer in {ANSWER_TIME:?}"))),
         }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use tokio::io::{AsyncReadExt, AsyncWriteExt};
+
+    use super::*;
+
+    fn webhook(url: &str) -> Result<Webhook, WebhookError> {
+        Webhook::new(url, "AAECAwQFBgcICQoLDA0ODxAREhMUFRYX".parse().unwrap())
+    }
+
+    #[test]
+    fn a_port_that_is_no_port_is_refused() {
+        for place in ["shop:90000", "shop:80a", "shop:-1", "shop:", "[::1]:65536", ":9000"] {
+            assert_eq!(webhook(&format!("http://{place}/paid")).err(), Some(WebhookError::BadUrl), "{place}");
+        }
+        for place in ["shop", "shop:65535", "[::1]", "[::1]:9000"] {
+            assert!(webhook(&format!("http://{place}/paid")).is_ok(), "{place}");
+        }
+    }
+
+    #[tokio::test]
+    async fn a_200_counts_though_its_body_never_ends() {
+        let listener = tokio::net::TcpListener::bind("127.0.0.1:0").await.unwrap();
+        let webhook = webhook(&format!("http://{}/paid", listener.local_addr().unwrap())).unwrap();
+        let server = async {
+            let (mut socket, _) = listener.accept().await.unwrap();
+            socket.read_u8().await.unwrap();
+            socket.write_all(b"HTTP/1.1 200 OK\r\n\r\n").await.unwrap();
+            socket
+        };
+        let (_open, posted) = tokio::join!(server, webhook.post("1", "{}".into()));
+        assert_eq!(posted, Ok(()));
     }
 }

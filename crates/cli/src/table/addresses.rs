@@ -6,21 +6,37 @@ use anyhow::{Context, Result, anyhow, ensure};
 use csv::StringRecord;
 use tidewater_chain::Address;
 
-use super::{check_quotes, columns_named, delimiter, filled, is_comment, mentions_address, quoted, records};
+use super::header::Header;
+use super::records::{
+    Record, check_quotes, delimiter, filled, is_comment, is_failed_formula, mentions_address, quoted, records,
+};
 use crate::files;
+use crate::output::Output;
 
 /// No name or title has so long a word, so it is an address or a damaged one.
 const LONG_WORD_LETTERS: usize = 32;
+const ADDRESS: [&str; 2] = ["address", "addresses"];
 
 /// The addresses of a file, in its order.
-pub(crate) fn read_addresses(path: &Path) -> Result<Vec<Address>> {
-    parse(&files::read_text(path)?).map_err(|error| anyhow!("{}, {error:#}", path.display()))
+pub(crate) fn read_addresses(path: &Path, out: Output) -> Result<Vec<Address>> {
+    let (addresses, remark) =
+        parse(&files::read_text(path)?).map_err(|error| anyhow!("{}, {error:#}", path.display()))?;
+    remark.inspect(|it| out.remark(it));
+    Ok(addresses)
 }
 
-fn parse(text: &str) -> Result<Vec<Address>> {
-    let (mut addresses, mut header) = (Vec::new(), StringRecord::new());
-    let mut column = None;
-    for (line, cells) in records(text, delimiter(text)) {
+/// The addresses, and what the user should know of how they were read.
+fn parse(text: &str) -> Result<(Vec<Address>, Option<String>)> {
+    let (delimiter, mut addresses) = (delimiter(text), Vec::new());
+    let header =
+        find_header(records(text, delimiter)).unwrap_or(Header { line: 0, cells: StringRecord::new() });
+    let named = header.only(&ADDRESS)?;
+    // A title has one cell, whatever it says.
+    let is_table = filled(&header.cells) > 1;
+    let column = named.filter(|_| is_table);
+    // Under `deposit address`, another column's addresses may be strangers'.
+    let (wants_one_column, mut first_column) = (is_table && !header.similar(&ADDRESS).is_empty(), None);
+    for Record { line, cells, .. } in records(text, delimiter) {
         let mut read = || {
             check_quotes(&cells)?;
             if is_comment(&cells) {
@@ -30,30 +46,62 @@ fn parse(text: &str) -> Result<Vec<Address>> {
                 ensure!(!is_row, "this may be a row or a comment; remove the `#`, or the whole line");
                 return Ok(());
             }
-            if filled(&cells) == 0 {
+            if filled(&cells) == 0 || line <= header.line {
                 return Ok(());
             }
-            if addresses.is_empty() {
-                if cells.iter().flat_map(candidates).next().is_none() {
-                    header = cells.clone();
-                    return Ok(());
-                }
-                let named = columns_named(&header, &["address", "addresses"]);
-                ensure!(named.len() <= 1, "the header must have only one column named `address`");
-                // A title has one cell, whatever it says.
-                column = named.first().copied().filter(|_| filled(&header) > 1);
-            }
             let before = addresses.len();
-            let chosen = cells.iter().enumerate().filter(|(at, _)| column.is_none_or(|it| it == *at));
-            for word in chosen.flat_map(|(_, cell)| candidates(cell)) {
-                addresses.push(word.parse().with_context(|| quoted(word))?);
+            for (at, cell) in cells.iter().enumerate().filter(|(at, _)| column.is_none_or(|it| it == *at)) {
+                ensure!(
+                    !is_failed_formula(cell),
+                    "{} is no address; mend that, or begin a comment with `# `",
+                    quoted(cell)
+                );
+                for word in candidates(cell) {
+                    addresses.push(word.parse().with_context(|| quoted(word))?);
+                    ensure!(
+                        !wants_one_column || *first_column.get_or_insert(at) == at,
+                        "several columns have addresses; name the one to watch `address`, with no other words"
+                    );
+                }
             }
             ensure!(addresses.len() > before, "the row has no address; fill that in, or remove the row");
+            // A comma in a name, or a cell that is left out, moves the others.
+            let has_several = || cells.iter().filter(|it| mentions_address(it)).count() > 1;
+            ensure!(
+                column.is_none_or(|it| it == 0) || cells.len() == header.cells.len() || !has_several(),
+                "the row has several addresses, and not the header's {} cells, so they may be in other columns",
+                header.cells.len()
+            );
             Ok(())
         };
         read().with_context(|| format!("line {line}"))?;
     }
-    Ok(addresses)
+    let unnamed = || {
+        format!(
+            "Line {} is taken for a header. It has no column `address`, so every column is read.",
+            header.line
+        )
+    };
+    Ok((addresses, named.map_or_else(|| (header.line > 0).then(unnamed), |at| header.remark(&[at]))))
+}
+
+/// Of the rows above the first address, the earliest that is most like a header. Every row below it must have an address.
+fn find_header<'a>(records: impl Iterator<Item = Record<'a>>) -> Option<Header> {
+    let is_data =
+        |cell: &str| mentions_address(cell) || is_failed_formula(cell) || candidates(cell).next().is_some();
+    let above = records.take_while(|it| is_comment(&it.cells) || !it.cells.iter().any(is_data));
+    let ranked = above.map(|it| Header { line: it.line, cells: it.cells }).filter_map(|it| {
+        let rank = match (is_comment(&it.cells), filled(&it.cells), !it.named(&ADDRESS).is_empty()) {
+            (false, 2.., true) => 0,
+            (true, 2.., true) => 1,
+            (false, 2.., false) => 2,
+            (false, 1, true) => 3,
+            (false, 1, false) => 4,
+            _ => return None,
+        };
+        Some((rank, it))
+    });
+    ranked.min_by_key(|(rank, _)| *rank).map(|(_, header)| header)
 }
 
 /// The words of a cell that are meant as addresses. A `#` after a space begins a comment.
@@ -70,7 +118,7 @@ mod tests {
 
     /// `@1` and `@2` stand for addresses.
     fn read(text: &str) -> Result<Vec<Address>> {
-        parse(&text.replace("@1", &BOTH[0].to_string()).replace("@2", &BOTH[1].to_string()))
+        parse(&text.replace("@1", &BOTH[0].to_string()).replace("@2", &BOTH[1].to_string())).map(|it| it.0)
     }
 
     #[test]
@@ -97,6 +145,35 @@ mod tests {
             ("a,address\nb,@1\n@2,", 3),
         ] {
             assert_eq!(read(text).unwrap_err().to_string(), format!("line {line}"), "{text:?}");
+        }
+    }
+
+    #[test]
+    fn a_first_row_without_an_address_is_not_taken_for_the_header() {
+        for header in ["customer,address,refund_to", "# customer,address,refund_to", "customer,wallet,spare"]
+        {
+            for row in ["Ann,#N/A,", "Ann,,", "Ann,none yet,"] {
+                let text = format!("{header}\n{row}\nBo,@1,@2");
+                assert_eq!(read(&text).expect_err(&text).to_string(), "line 2", "{text:?}");
+            }
+        }
+    }
+
+    #[test]
+    fn a_failed_formula_is_no_comment_and_no_title() {
+        for cell in ["#N/A", "#REF!", "#NV", "Ann,#N/A"] {
+            for (text, line) in [(format!("address\n@1\n{cell}\n@2"), 3), (format!("{cell}\n@1"), 1)] {
+                assert_eq!(read(&text).expect_err(&text).to_string(), format!("line {line}"), "{text:?}");
+            }
+        }
+    }
+
+    #[test]
+    fn no_other_column_is_watched_in_place_of_the_named_one() {
+        assert_eq!(read("Email address,Address,Refund address\nb,@1,@2").unwrap(), [BOTH[0]]);
+        assert_eq!(read("name,deposit address\nBo,@1\nCy,@2").unwrap(), BOTH);
+        for text in ["deposit address,refund_to\n@1,@2", "name,refund_to,address\nBo, Inc,@2,@1"] {
+            assert_eq!(read(text).expect_err(text).to_string(), "line 2", "{text:?}");
         }
     }
 }

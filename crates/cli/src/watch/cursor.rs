@@ -27,6 +27,7 @@ impl Cursor {
     /// Keeps other runs out, and gives the position that was saved, if any.
     pub(super) fn open(path: &Path, chain_id: Hash) -> Result<(Self, Option<Position>)> {
         let unusable = || format!("cannot use {} as a cursor", path.display());
+        let path = &files::through_links(path).with_context(unusable)?;
         let _lock = File::create(path.with_added_extension("lock")).with_context(unusable)?;
         match _lock.try_lock() {
             Err(TryLockError::WouldBlock) => bail!("another `tidewater watch` is using {}", path.display()),

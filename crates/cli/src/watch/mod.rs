@@ -1,11 +1,9 @@
 //! Being told of the payments of many addresses.
 
 mod cursor;
+mod printed;
 
-use std::fs::{self, File};
-use std::io::{self, Write};
 use std::num::NonZeroUsize;
-use std::os::unix::fs::FileExt;
 use std::path::PathBuf;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
@@ -89,7 +87,7 @@ struct Courier {
 
 impl Watch {
     pub(crate) async fn run(self, out: Output) -> Result<()> {
-        let list = Watchlist::new(table::read_addresses(&self.file)?);
+        let list = Watchlist::new(table::read_addresses(&self.file, out)?);
         let list = Arc::new(list.with_context(|| self.file.display().to_string())?);
         let (webhook, client) = (self.webhook()?, self.connection.client()?);
         let opened = self.cursor.as_ref().map(|path| Cursor::open(path, client.chain().id())).transpose()?;
@@ -112,11 +110,12 @@ impl Watch {
         let addresses = if count == 1 { "address" } else { "addresses" };
         out.waiting(&format!("Watching {count} {addresses} from position {from}."));
 
-        if webhook.is_none() && has_torn_line().unwrap_or(false) {
-            io::stdout().write_all(b"\n").context("cannot write to standard output")?;
+        let prints = webhook.is_none();
+        if prints {
+            printed::begin_line()?;
         }
         let (delivered, unsaved) = watch::channel(from);
-        let mut saver = tokio::spawn(keep_saving(cursor, unsaved));
+        let mut saver = tokio::spawn(keep_saving(cursor, unsaved, prints));
         let courier = Courier { client, list, webhook, batch: self.batch.get(), out };
         let outcome = tokio::select! {
             outcome = courier.deliver_all(from, delivered) => outcome,
@@ -134,25 +133,18 @@ impl Watch {
     }
 }
 
-/// Whether stdout is a file that ends within a line, as after a power cut or on a full disk. The next payment would be joined
-/// to that line, and be lost with it.
-fn has_torn_line() -> io::Result<bool> {
-    // Stdout itself is open only for writing.
-    let (path, mut last) = ("/dev/stdout", [b'\n']);
-    let found = fs::metadata(path)?;
-    if found.is_file() && found.len() > 0 {
-        File::open(path)?.read_exact_at(&mut last, found.len() - 1)?;
-    }
-    Ok(last != [b'\n'])
-}
-
 /// Saves the latest position until there are no more. No payment waits for the disk.
-async fn keep_saving(mut cursor: Option<Cursor>, mut positions: watch::Receiver<Position>) -> Result<()> {
+async fn keep_saving(
+    mut cursor: Option<Cursor>,
+    mut positions: watch::Receiver<Position>,
+    prints: bool,
+) -> Result<()> {
     while positions.changed().await.is_ok() {
         let (Some(held), next) = (cursor.take(), *positions.borrow_and_update()) else { continue };
         let save = move || {
-            // If stdout is a file, a power cut must not take lines that the cursor has passed.
-            let _ = rustix::fs::fsync(io::stdout());
+            if prints {
+                printed::sync()?;
+            }
             held.save(next).map(|()| held)
         };
         cursor = Some(tokio::task::spawn_blocking(save).await??);
@@ -223,7 +215,7 @@ impl Courier {
             };
             text.push('\n');
         }
-        io::stdout().write_all(text.as_bytes()).context("cannot write to standard output")
+        printed::write(&text)
     }
 
     fn notice(&self, receipt: Receipt) -> Notice {

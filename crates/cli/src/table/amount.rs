@@ -1,0 +1,56 @@
+//! A row's amount, and what may put it in doubt.
+
+use std::num::{IntErrorKind, NonZeroU64};
+
+use anyhow::{Context, Result, anyhow};
+use tidewater_chain::Currency;
+
+use super::records::quoted;
+
+/// Codes that are also names or words, such as BOB and ALL, are left out.
+const COMMON_CURRENCIES: &str = "$ € £ ¥ ₹ US$ R$ KR EURO EUROS DOLLARS AED AUD BRL BTC CAD CHF CNY CZK DKK ETH EUR GBP HKD HUF \
+    IDR INR JPY KRW MXN NGN NOK NZD PLN SEK SGD USD USDC USDT ZAR";
+
+/// Without its currency, only digits will do. `1.000` and `1,000` each have two meanings, `12.00` is not in the smallest unit, and `1.23E+11` has
+/// lost digits.
+pub(super) fn parse_amount(cell: &str, currency: Option<Currency>) -> Result<NonZeroU64> {
+    if currency.is_some() && cell.parse::<u64>().is_err_and(|it| *it.kind() == IntErrorKind::InvalidDigit) {
+        let units = tidewater_chain::parse_amount(cell, currency)
+            .with_context(|| format!("the amount {}", quoted(cell)))?;
+        return parse_amount(&units.to_string(), None);
+    }
+    cell.parse::<NonZeroU64>().map_err(|error| match error.kind() {
+        IntErrorKind::Empty => anyhow!("the address has no amount beside it"),
+        IntErrorKind::Zero => anyhow!("the amount is zero; remove the row"),
+        IntErrorKind::PosOverflow => anyhow!("the amount {} is over 2^64 - 1", quoted(cell)),
+        _ => anyhow!(
+            "the amount {} is not plain digits; write a whole number of the smallest unit, with no sign, separator, \
+             decimals or exponent",
+            quoted(cell)
+        ),
+    })
+}
+
+/// Whether `text` is the name of the chain's currency, or of a common one.
+pub(super) fn is_currency(text: &str, currency: Option<Currency>) -> bool {
+    let mut names = COMMON_CURRENCIES.split(' ').chain(currency.as_ref().map(Currency::code));
+    let text = text.trim();
+    (1..=8).contains(&text.len()) && names.any(|it| it.eq_ignore_ascii_case(text))
+}
+
+/// Whether two cells may be a number that was typed with commas: `1,000`, `1000,000`, `1,00,000`, `12,50` or `1200,5 EUR`.
+pub(super) fn may_be_one_number(first: &str, second: &str, currency: Option<Currency>) -> bool {
+    let is_digit = |letter: char| letter.is_ascii_digit();
+    let second = second.split('#').next().unwrap_or_default().trim_end();
+    let rest = second.trim_start_matches(is_digit);
+    let is_group = match second.len() - rest.len() {
+        2 => rest.is_empty(),
+        // A UUID or a code goes on with letters or digits.
+        3 => !rest.trim_start_matches(['-', '/', '_']).starts_with(char::is_alphanumeric),
+        _ => false,
+    };
+    let is_sum = second.trim_start().starts_with(is_digit)
+        && is_currency(second.trim_start_matches(|it| is_digit(it) || " .".contains(it)), currency);
+    first.trim_end().ends_with(is_digit)
+        && (is_sum || is_group && (first.trim().len() <= 3 || second.starts_with('0')))
+}

@@ -1,0 +1,213 @@
+//! Which cells of a row are its address, its amount and its reference.
+
+use std::num::NonZeroU64;
+
+use anyhow::{Context, Result, bail, ensure};
+use csv::StringRecord;
+use tidewater_chain::{Address, Currency, Reference};
+
+use super::amount::{is_currency, may_be_one_number, parse_amount};
+use super::header::Header;
+use super::records::{Record, check_quotes, filled, is_comment, mentions_address, quoted};
+use super::reference::read_reference;
+
+const REFERENCE: [&str; 3] = ["reference", "references", "ref"];
+
+/// One address and its amount.
+#[derive(Debug, PartialEq)]
+pub(crate) struct Row {
+    /// The line of the file on which it begins, from 1.
+    pub(crate) line: usize,
+    pub(crate) address: Address,
+    pub(crate) amount: NonZeroU64,
+    pub(crate) reference: Option<Reference>,
+}
+
+/// What a table lists.
+#[derive(Debug, Clone, Copy, PartialEq)]
+pub(crate) enum Kind {
+    Balances,
+    /// These may have references: in a third column, or in one that the header calls `reference`.
+    Payments,
+}
+
+impl Kind {
+    fn amount_names(self) -> &'static [&'static str] {
+        match self {
+            Self::Balances => &["amount", "balance"],
+            Self::Payments => &["amount"],
+        }
+    }
+}
+
+pub(super) struct Columns {
+    address: usize,
+    amount: usize,
+    reference: Option<usize>,
+    /// A payout's results have this, and their unpaid rows may be paid anew.
+    outcomes: Vec<usize>,
+    currencies: Vec<usize>,
+    /// No column from here on has a name.
+    named: usize,
+    pub(super) header: Option<Header>,
+}
+
+impl Columns {
+    /// Goes by a header that comes before the first address. Without one, a row is an address and an amount.
+    pub(super) fn find<'a>(records: impl Iterator<Item = Record<'a>>, kind: Kind) -> Result<Self> {
+        let (names, mut doubtful) = (kind.amount_names(), None);
+        let above = records.take_while(|it| is_comment(&it.cells) || !mentions_address(it.text));
+        for header in above.map(|it| Header { line: it.line, cells: it.cells }) {
+            let amounts = header.named(names);
+            if header.named(&["address"]).is_empty() || filled(&header.cells) == 1 {
+                continue;
+            } else if is_comment(&header.cells) {
+                let amounts = if amounts.is_empty() { header.similar(names) } else { amounts };
+                doubtful = doubtful.or((amounts != [1]).then_some(header.line));
+            } else if let (Some(address), Some(amount)) = (header.only(&["address"])?, header.only(names)?) {
+                return Self::under(header, address, amount, kind);
+            }
+        }
+        if let Some(line) = doubtful {
+            bail!("line {line}: this may be a header or a comment; remove the `#`, or the whole line");
+        }
+        let reference = (kind == Kind::Payments).then_some(2);
+        let named = 2 + usize::from(reference.is_some());
+        Ok(Self {
+            address: 0,
+            amount: 1,
+            reference,
+            outcomes: vec![],
+            currencies: vec![],
+            named,
+            header: None,
+        })
+    }
+
+    fn under(header: Header, address: usize, amount: usize, kind: Kind) -> Result<Self> {
+        let (mut reference, mut outcomes) = (None, Vec::new());
+        if kind == Kind::Payments {
+            (reference, outcomes) = (header.only(&REFERENCE)?, header.similar(&["outcome"]));
+            if let (None, Some(&at)) = (reference, header.similar(&REFERENCE).first()) {
+                bail!(
+                    "line {}: the column {} may hold the payments' references; name it `reference` to send them, or else \
+                     something without that word",
+                    header.line,
+                    quoted(&header.cells[at])
+                );
+            }
+        }
+        let (currencies, named) =
+            (header.named(&["currency", "currency code", "currency_code", "ccy"]), filled(&header.cells));
+        Ok(Self { address, amount, reference, outcomes, currencies, named, header: Some(header) })
+    }
+
+    /// Tells which columns count, unless all do.
+    pub(super) fn remark(&self, kind: Kind) -> Option<String> {
+        let read = Vec::from_iter([self.address, self.amount].into_iter().chain(self.reference));
+        let remark = self.header.as_ref()?.remark(&read)?;
+        let lacks_references = kind == Kind::Payments && self.reference.is_none();
+        Some(
+            remark
+                + if lacks_references {
+                    " None is named `reference`, so each payment gets a random one."
+                } else {
+                    ""
+                },
+        )
+    }
+
+    pub(super) fn read(
+        &self,
+        record: &Record,
+        delimiter: u8,
+        currency: Option<Currency>,
+    ) -> Result<Option<Row>> {
+        let &Record { line, ref cells, text } = record;
+        check_quotes(cells)?;
+        let whole = |at| cells.get(at).unwrap_or_default();
+        let (address, mut amount) = (whole(self.address).trim(), whole(self.amount).trim());
+        let (header_line, width) =
+            self.header.as_ref().map_or((0, usize::MAX), |it| (it.line, it.cells.len()));
+        // A name in the first column may begin with `#` too.
+        let may_be_comment = self.address == 0 || address.is_empty();
+        if line <= header_line || filled(cells) == 0 || (may_be_comment && is_comment(cells)) {
+            return Ok(None);
+        }
+        ensure!(!is_comment(cells), "this may be a row or a comment; remove the `#`, or the whole line");
+        ensure!(
+            !address.is_empty(),
+            "the row has no address; fill that in, or remove the row if it is a total or a note"
+        );
+        let address = address.parse::<Address>().with_context(|| quoted(address))?;
+        // A spreadsheet also saves the rows that a filter hides.
+        for outcome in self.outcomes.iter().map(|&at| whole(at).trim()) {
+            ensure!(
+                !["paid", "undecided"].contains(&outcome.to_lowercase().as_str()),
+                "its outcome is `{outcome}`, so it could be paid twice; delete every row that is not `unpaid`"
+            );
+        }
+        let mut reference = self.reference.map(whole).filter(|it| !it.trim().is_empty());
+        match amount.split_once('#') {
+            Some((number, _comment)) if !number.is_empty() => {
+                // Without a header, the comment runs to the end of the line.
+                (amount, reference) = (number.trim_end(), reference.filter(|_| self.header.is_some()));
+            }
+            _ => ensure!(
+                filled(cells) <= self.named && cells.len() <= width,
+                "there are more than {} cells; write amounts with no separators, and name any other column in a header",
+                self.named
+            ),
+        }
+        // Only the address shows that a cell is in its place.
+        ensure!(
+            cells.len() >= self.named || self.amount.abs_diff(self.address) == 1,
+            "there are fewer than the header's {} cells, so the amount may be in another column; fill in the rest",
+            self.named
+        );
+        let next = whole(self.amount + 1);
+        let joined = || format!("{},{next}", whole(self.amount));
+        ensure!(
+            delimiter != b','
+                || !may_be_one_number(whole(self.amount), next, currency)
+                || !text.contains(&joined()),
+            "{} may be one amount or two cells; write amounts with no separators, and put quotation marks around them, or make \
+             the amount the last column",
+            quoted(joined().trim())
+        );
+        let (units, reference) =
+            (parse_amount(amount, currency)?, reference.map(read_reference).transpose()?);
+        self.check_currency(cells, amount.parse::<u64>().is_ok(), currency)?;
+        Ok(Some(Row { line, address, amount: units, reference }))
+    }
+
+    /// A bare `1200` beside `USD` may be dollars or cents.
+    fn check_currency(&self, cells: &StringRecord, is_bare: bool, currency: Option<Currency>) -> Result<()> {
+        let named_reference = self.reference.filter(|_| self.header.is_some());
+        for (at, cell) in cells.iter().map(str::trim).enumerate().filter(|(_, it)| !it.is_empty()) {
+            if !(self.currencies.contains(&at)
+                || is_bare && Some(at) != named_reference && is_currency(cell, currency))
+            {
+                continue;
+            }
+            match currency {
+                Some(ours) if cell.eq_ignore_ascii_case(ours.code()) => ensure!(
+                    !is_bare || ours.decimals() == 0,
+                    "beside {}, the amount may be whole {} or the smallest unit; write a sum such as \"{}\" in its cell, or remove \
+                     that column if it is the smallest unit",
+                    quoted(cell),
+                    ours.code(),
+                    ours.format(1250)
+                ),
+                Some(ours) => {
+                    bail!("the row names the currency {}, and this chain's is {}", quoted(cell), ours.code())
+                }
+                None => bail!(
+                    "the row names the currency {}, and this chain has none; remove that column if amounts are in its smallest unit",
+                    quoted(cell)
+                ),
+            }
+        }
+        Ok(())
+    }
+}
