@@ -12,6 +12,8 @@ import type { Tip } from "./tip.js";
 import { checkProof } from "./verify.js";
 
 const MOST_WATCHED = 1_000_000;
+/** A balancer may pass so many requests to other nodes before one comes to the node that has just taken the list. */
+const TRIES_AFTER_UPLOAD = 32;
 const NO_WATCHLISTS = "watches no addresses; ask a node that runs `tidewater follow`, of release 0.2.0 or later";
 const PageEnd = struct({ next: string, more: bool });
 
@@ -65,9 +67,14 @@ export class Watchlist {
       });
     this.#ids.set(api.url, Hash.read(id));
     // Another node behind the same URL may lack the list, which is no refusal.
-    return read(Hash.read(id)).catch((error) => {
-      throw hasCode(error, ["not_found"]) ? new Problem("unavailable") : error;
-    });
+    for (let tries = 0; tries < TRIES_AFTER_UPLOAD; tries++) {
+      try {
+        return await read(Hash.read(id));
+      } catch (error) {
+        if (!hasCode(error, ["not_found"])) throw error;
+      }
+    }
+    throw new Problem("unavailable");
   }
 
   *#check(from: string, page: Json): Steps<Statement> {

@@ -177,8 +177,7 @@ fn read_balances(
     currency: Option<tidewater_chain::Currency>,
     out: Output,
 ) -> Result<Vec<Allocation>> {
-    let (name, mut rows) =
-        (path.display(), table::read_and_tell(path, table::Kind::Balances, currency, out)?);
+    let (name, mut rows) = (path.display(), table::read(path, table::Kind::Balances, currency, out)?);
     rows.sort_unstable_by_key(|row| (row.address, row.line));
     if let Some([one, other]) = rows.windows(2).find(|pair| pair[0].address == pair[1].address) {
         bail!(

@@ -1,10 +1,11 @@
 //! An account's statement: which transfers, in what order, and with what balance.
 
 use std::num::NonZeroUsize;
+use std::time::Duration;
 
 use anyhow::{Context, Result, anyhow, ensure};
 use serde_json::json;
-use tidewater_api::Position;
+use tidewater_api::{Code, Position};
 use tidewater_chain::{Address, BlockTime, Height, Money, Payment, Receipt, Reference, Transfer, UnixMs};
 use tidewater_client::{Client, Error, Fault, parse_reference, reference_text};
 
@@ -17,6 +18,7 @@ const COLUMNS: &str =
 /// `--newest` reads so many blocks first, and then ever more at a time until a step has so many rows.
 const FIRST_STEP_BLOCKS: Height = 4;
 const ROWS_PER_STEP: usize = 4096;
+const BUSY_PAUSES_S: [u64; 5] = [1, 2, 4, 8, 16];
 
 /// List an account's transfers with its running balance, from a follower
 ///
@@ -133,7 +135,7 @@ impl ListTransfers {
         let _spinner = (!out.json).then(|| spinner("Reading the statement"));
         while from.height <= through {
             let receipts;
-            (receipts, from) = client.statement_through(&self.address, from, through).await?;
+            (receipts, from) = self.page(client, from, through).await?;
             for receipt in receipts {
                 let (payment, time) = (receipt.transfer.payment, receipt.block.header.time);
                 change += self.change(client.chain().money_at(receipt.block.header.height), &payment);
@@ -156,6 +158,26 @@ impl ListTransfers {
             }
         }
         Ok((rows, change))
+    }
+
+    /// A long statement can run into a proxy's limit on requests by itself, so it waits that out.
+    async fn page(
+        &self,
+        client: &Client,
+        from: Position,
+        through: Height,
+    ) -> Result<(Vec<Receipt>, Position), Error> {
+        let mut pauses = BUSY_PAUSES_S.into_iter();
+        loop {
+            match (client.statement_through(&self.address, from, through).await, pauses.next()) {
+                (Err(Error::Unanswered(faults)), Some(pause))
+                    if faults.iter().any(|it| it.1.code() == Some(Code::Busy)) =>
+                {
+                    tokio::time::sleep(Duration::from_secs(pause)).await;
+                }
+                (page, _) => return page,
+            }
+        }
     }
 
     fn is_listed(&self, receipt: &Receipt) -> bool {

@@ -27,17 +27,7 @@ use crate::output::{Output, progress, spinner};
 use crate::{files, keys};
 
 /// The rows of a CSV file, in its order.
-pub(crate) fn read(path: &Path, kind: Kind, currency: Option<Currency>) -> Result<Vec<Row>> {
-    read_and_tell(path, kind, currency, Output { json: false })
-}
-
-/// As [`read`], with any remark in the form that was asked for.
-pub(crate) fn read_and_tell(
-    path: &Path,
-    kind: Kind,
-    currency: Option<Currency>,
-    out: Output,
-) -> Result<Vec<Row>> {
+pub(crate) fn read(path: &Path, kind: Kind, currency: Option<Currency>, out: Output) -> Result<Vec<Row>> {
     let spinner = spinner("Reading the table");
     let table = parse(&files::read_text(path)?, kind, currency);
     drop(spinner);

@@ -1,9 +1,14 @@
 //! An account's transfers between two heights, and the height at which a date begins.
 
+use std::collections::BTreeSet;
+
+use futures_util::{FutureExt, StreamExt, stream};
 use tidewater_api::{Leaps, Position};
 use tidewater_chain::{Address, Height, Receipt, UnixMs};
 
 use crate::{Client, Endpoint, Error, Fault};
+
+const DATES_AT_ONCE: usize = 16;
 
 impl Client {
     /// Like [`Self::statement`], of the blocks up to `through`, which must be final. It needs no read barrier. The last page's
@@ -36,25 +41,31 @@ impl Client {
         mut low: Height,
         through: Height,
     ) -> Result<Height, Fault> {
-        let is_late = async |height| {
+        let is_late = |height| async move {
             Ok::<_, Fault>(self.proof_from(follower, height).await?.header.time.unix_ms >= since)
         };
         while low <= through {
-            // Dates do not fall from `low` to `high`.
             let Leaps { heights, through: known } = follower.leaps(low).await?;
-            let mut high =
-                heights.into_iter().find(|&it| it > low).map_or(known, |leap| leap - 1).min(through);
-            if high < low {
-                return Err(Fault::Behind { height: high, wanted: through });
+            let last = known.min(through);
+            if last < low {
+                return Err(Fault::Behind { height: last, wanted: through });
             }
-            if is_late(high).await? {
-                while low < high {
-                    let middle = low.midpoint(high);
-                    (low, high) = if is_late(middle).await? { (low, middle) } else { (middle + 1, high) };
+            let ends = heights.into_iter().filter(|&it| low < it && it <= last).map(|leap| leap - 1);
+            let ends = BTreeSet::from_iter(ends.chain([last]));
+            let mut dated =
+                stream::iter(ends).map(|end| is_late(end).map(move |it| (end, it))).buffered(DATES_AT_ONCE);
+            // Dates do not fall from `low` to `high`.
+            while let Some((mut high, ends_late)) = dated.next().await {
+                if ends_late? {
+                    drop(dated);
+                    while low < high {
+                        let middle = low.midpoint(high);
+                        (low, high) = if is_late(middle).await? { (low, middle) } else { (middle + 1, high) };
+                    }
+                    return Ok(low);
                 }
-                break;
+                low = high + 1;
             }
-            low = high + 1;
         }
         Ok(low)
     }

@@ -1,12 +1,12 @@
 //! The transfers of many accounts, in one stream from a follower.
 
 use std::sync::Arc;
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use futures_util::StreamExt;
 use futures_util::stream::{self, BoxStream};
 use tidewater_api::{Code, Position, WatchPage, Watchlist};
-use tidewater_chain::Verifier;
+use tidewater_chain::{Height, Verifier};
 
 use crate::failover::RETRY_PAUSE;
 use crate::reader::within;
@@ -15,7 +15,17 @@ use crate::{Client, Endpoint, Error, Fault, Lines, Timing};
 /// As long as a follower waits for a list.
 const UPLOAD_TIME: Duration = Duration::from_secs(120);
 
-/// A watchlist's transfers, each once and in order. When a follower dies, stalls or is caught lying, the stream goes on from the
+/// A balancer may pass so many requests to other nodes before one comes to the node that has just taken the list.
+const TRIES_AFTER_UPLOAD: usize = 32;
+
+/// A follower's stream, and how it has done with the backlog lately.
+struct Open {
+    lines: Lines<WatchPage>,
+    blocks: Height,
+    waited: Duration,
+}
+
+/// A watchlist's transfers, each once and in order. When a follower dies, stalls, lags or is caught lying, the stream goes on from the
 /// same place at another.
 pub struct Watch(BoxStream<'static, Result<WatchPage, Error>>);
 
@@ -41,7 +51,7 @@ impl Client {
             Some(match client.roster.ask(&timing, question).await {
                 Ok((page, open)) => {
                     let next = page.next;
-                    (Ok(page), (client, list, next, Some(open)))
+                    (Ok(page), (client.clone(), list, next, client.unless_lagging(open)))
                 }
                 Err(faults) => {
                     tokio::time::sleep(RETRY_PAUSE).await;
@@ -56,20 +66,40 @@ impl Client {
     async fn watched_page(
         &self,
         follower: &Endpoint,
-        open: Option<Lines<WatchPage>>,
+        open: Option<Open>,
         list: &Watchlist,
         from: Position,
-    ) -> Result<(WatchPage, Lines<WatchPage>), Fault> {
-        let mut lines = match open {
-            Some(lines) => lines,
-            None => self.open_watch(follower, list, from).await?,
+    ) -> Result<(WatchPage, Open), Fault> {
+        let Open { mut lines, blocks, waited } = match open {
+            Some(open) => open,
+            None => Open {
+                lines: self.open_watch(follower, list, from).await?,
+                blocks: 0,
+                waited: Duration::ZERO,
+            },
         };
+        let began = Instant::now();
         let mut page = within(self.timing.request, lines.next()).await?.ok_or(Fault::Absent)?;
+        let waited = waited + began.elapsed();
         self.refresh_epochs().await;
         self.complete(follower, &mut page.block).await?;
         check_watch_page(&page, list, from, &*self.verifier)?;
         self.on_final(page.block.header.height);
-        Ok((page, lines))
+        let (blocks, waited) =
+            if page.more { (blocks + page.next.height - from.height, waited) } else { (0, Duration::ZERO) };
+        Ok((page, Open { lines, blocks, waited }))
+    }
+
+    /// Turns to the next follower if this one gives a backlog at under twice the pace of the chain.
+    fn unless_lagging(&self, open: Open) -> Option<Open> {
+        if open.waited < 4 * self.timing.patience {
+            Some(open)
+        } else if open.blocks >= 2 * self.blocks_in(open.waited) {
+            Some(Open { blocks: 0, waited: Duration::ZERO, ..open })
+        } else {
+            self.roster.prefer((self.roster.preferred() + 1) % self.roster.len());
+            None
+        }
     }
 
     async fn open_watch(
@@ -86,6 +116,12 @@ impl Client {
         }
         let sent = follower.add_watchlist(list).await;
         sent.map_err(|fault| if is_missing(&fault) { Fault::NoWatchlists } else { fault })?;
+        for _ in 1..TRIES_AFTER_UPLOAD {
+            match open().await {
+                Err(fault) if is_missing(&fault) => {}
+                answer => return answer,
+            }
+        }
         open().await
     }
 }

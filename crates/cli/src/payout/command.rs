@@ -68,7 +68,7 @@ impl Payout {
     }
 
     /// The rows, and a client that waits so long for a batch.
-    async fn inputs(&self) -> Result<(Vec<Row>, Client, Duration)> {
+    async fn inputs(&self, out: Output) -> Result<(Vec<Row>, Client, Duration)> {
         let client = self.connection.client()?;
         let timing = Timing::of(client.chain());
         // A transfer may live for a whole replay window.
@@ -76,7 +76,7 @@ impl Payout {
         let submit =
             self.timeout.map_or(timing.submit.max(life * 3 / 2), |it| Duration::from_secs(it.into()));
         let client = client.with_timing(Timing { submit, ..timing });
-        let read = || table::read(&self.file, table::Kind::Payments, client.chain().currency());
+        let read = || table::read(&self.file, table::Kind::Payments, client.chain().currency(), out);
         let rows = match read() {
             // An epoch that is not known yet may name the currency.
             Err(_) if client.chain().currency().is_none() && client.sync_epochs().await.is_ok() => read(),
@@ -88,7 +88,7 @@ impl Payout {
     async fn pay(&self, out: Output, names_payout: bool) -> Result<()> {
         let seed = tidewater_node::read_seed(&self.key)?;
         let (sender, (rows, client, patience)) =
-            (AccountKey::from_seed(&seed).address(), self.inputs().await?);
+            (AccountKey::from_seed(&seed).address(), self.inputs(out).await?);
         checks::check_rows(&rows, sender).map_err(|error| anyhow!("{}, {error}", self.file.display()))?;
         let order = Order::new(client.chain().id(), sender, &rows);
         let plan = if names_payout { self.named_plan(order)? } else { new_plan(&client, order).await? };

@@ -8,25 +8,38 @@ use serde_json::Value;
 use crate::common::{Folder, Process, eventually, free_ports};
 
 /// A devnet on which a shop has been paid once.
-struct Shop {
+pub(crate) struct Shop {
     _devnet: Process,
-    folder: Folder,
-    address: String,
+    pub(crate) folder: Folder,
+    pub(crate) address: String,
+    pub(crate) follower: u16,
     /// The option that names the follower.
-    api: String,
+    pub(crate) api: String,
 }
 
 impl Shop {
-    fn new() -> Self {
+    pub(crate) fn new() -> Self {
         let (folder, port) = (Folder::new(), free_ports(2));
         let (_devnet, address) = (folder.devnet(1, port).0, folder.account("shop"));
         folder.write("shops.csv", &address);
-        let shop = Self { _devnet, folder, address, api: format!("--api 127.0.0.1:{}", port + 1) };
+        let shop = Self {
+            _devnet,
+            folder,
+            address,
+            follower: port + 1,
+            api: format!("--api 127.0.0.1:{}", port + 1),
+        };
         shop.pay(1001);
         shop
     }
 
-    fn pay(&self, amount: u64) {
+    /// A watch from the first block that prints to `seen`.
+    pub(crate) fn watch(&self, api: &str) -> Process {
+        let mut watch = self.folder.command(&format!("watch shops.csv --from 1 {api}"));
+        Process(watch.stdout(File::create(self.folder.path("seen")).unwrap()).spawn().unwrap())
+    }
+
+    pub(crate) fn pay(&self, amount: u64) {
         self.folder
             .ok(&format!("transfer --key alice.key --to {} --amount {amount} {}", self.address, self.api));
     }
