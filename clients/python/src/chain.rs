@@ -8,7 +8,7 @@ use tidewater_chain::{self as chain, AccountKey, BalanceProof, Genesis, Hash, He
 use tidewater_client::{CachingVerifier, Epochs, message_to_sign};
 
 use crate::errors::{invalid, not_proven};
-use crate::values::{self, Payment, Receipt, Transfer};
+use crate::values::{self, Payment, Receipt, Transfer, without_mark};
 
 /// A chain, from the text of its genesis file. That takes about a millisecond a validator to check, unless `trusted_id` is the
 /// id of a genesis that has passed before.
@@ -55,7 +55,7 @@ impl Chain {
 
     /// Checks an epochs file, and takes all of it or none. It must reach the trusted hash.
     fn read_epochs(&self, py: Python<'_>, file: &[u8]) -> PyResult<()> {
-        py.detach(|| self.chain.read_epochs(file, self.epochs.unreached())).map_err(not_proven)
+        py.detach(|| self.epochs.read(file)).map_err(not_proven)
     }
 
     /// The epochs file of all that is known.
@@ -134,11 +134,6 @@ impl Chain {
     }
 }
 
-/// Python's `read_text` keeps the byte-order mark that some editors write.
-fn without_mark(text: &str) -> &str {
-    text.trim_start_matches('\u{feff}')
-}
-
 #[pyclass(module = "tidewater._native", frozen)]
 pub(crate) struct SecretKey(AccountKey);
 
@@ -164,6 +159,7 @@ impl SecretKey {
         if payment.0.sender != self.0.address() {
             return Err(invalid("this key is not that of the payment's sender"));
         }
+        payment.0.receiver.check_receiver().map_err(invalid)?;
         Ok(Transfer(self.0.sign(&chain.chain.id(), payment.0)))
     }
 }

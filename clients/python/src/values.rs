@@ -10,6 +10,14 @@ pub(crate) fn address(text: &str) -> PyResult<Address> {
     text.parse().map_err(invalid)
 }
 
+/// Python's `read_text` keeps the byte-order mark that some editors write.
+pub(crate) fn without_mark(text: &str) -> &str {
+    text.trim_start_matches('\u{feff}')
+}
+
+/// What `pickle` and `copy` need: a function that makes the value again, and its arguments.
+type Recipe<'py, Arguments> = PyResult<(Bound<'py, PyAny>, Arguments)>;
+
 /// What a sender signs.
 #[pyclass(module = "tidewater", frozen, eq)]
 #[derive(PartialEq)]
@@ -54,6 +62,15 @@ impl Payment {
         self.0.expires
     }
 
+    #[staticmethod]
+    fn _restore(json: &str) -> PyResult<Self> {
+        serde_json::from_str(json).map(Self).map_err(invalid)
+    }
+
+    fn __reduce__<'py>(&self, py: Python<'py>) -> Recipe<'py, (String,)> {
+        Ok((py.get_type::<Self>().getattr("_restore")?, (serde_json::to_string(&self.0).map_err(invalid)?,)))
+    }
+
     fn __repr__(&self) -> String {
         let chain::Payment { sender, receiver, amount, expires, .. } = self.0;
         let reference = self.reference();
@@ -74,7 +91,7 @@ impl Transfer {
     /// Reads what `to_json` or `tidewater sign` wrote.
     #[staticmethod]
     fn from_json(text: &str) -> PyResult<Self> {
-        serde_json::from_str(text)
+        serde_json::from_str(without_mark(text))
             .map(Self)
             .map_err(|error| invalid(format!("this is not a transfer: {error}")))
     }
@@ -87,6 +104,10 @@ impl Transfer {
     #[getter]
     fn payment(&self) -> Payment {
         Payment(self.0.payment)
+    }
+
+    fn __reduce__<'py>(&self, py: Python<'py>) -> Recipe<'py, (String,)> {
+        Ok((py.get_type::<Self>().getattr("from_json")?, (self.to_json(),)))
     }
 
     fn __bytes__(&self) -> Vec<u8> {
@@ -142,6 +163,16 @@ impl Receipt {
     #[getter]
     fn time_bounds_ms(&self) -> (UnixMs, UnixMs) {
         self.verified.block.header.time.bounds().into_inner()
+    }
+
+    /// It is not verified again, for whoever can forge a pickle can run any code.
+    #[staticmethod]
+    fn _restore(json: &str, chain_id: [u8; 32]) -> PyResult<Self> {
+        Ok(Self { verified: serde_json::from_str(json).map_err(invalid)?, chain_id: Hash(chain_id) })
+    }
+
+    fn __reduce__<'py>(&self, py: Python<'py>) -> Recipe<'py, (String, [u8; 32])> {
+        Ok((py.get_type::<Self>().getattr("_restore")?, (self.to_json(), self.chain_id.0)))
     }
 
     fn __repr__(&self) -> String {

@@ -1,7 +1,9 @@
 """Holds the client to docs/vectors.json, and to what it says of bad input. None of this needs a chain."""
 
+import asyncio
 import json
 import os
+import pickle
 import tempfile
 import unittest
 from pathlib import Path
@@ -12,6 +14,7 @@ from tidewater import (
     Invalid,
     Key,
     NotProven,
+    Order,
     Payment,
     Transfer,
     address_of,
@@ -85,6 +88,44 @@ class Vectors(unittest.TestCase):
                     )
                 else:
                     self.assertRaises(NotProven, self.chain.verify, json.dumps(given))
+
+    def test_nothing_is_signed_or_sent_to_an_address_that_has_no_key_or_needs_none(self):
+        key, client = Key(bytes.fromhex(SEED)), Client(self.chain, "127.0.0.1:1")
+
+        async def outcomes(transfer):
+            return [type(outcome) async for _, outcome in client.submit_many([transfer])]
+
+        for case in VECTORS["unsafe_transfers"]:
+            transfer = Transfer.from_json(json.dumps(case))
+            self.assertRaises(Invalid, key.sign_payment, self.chain, transfer.payment)
+            self.assertRaises(Invalid, self.chain.attach, transfer.payment, bytes.fromhex(case["signature"]))
+            self.assertRaises(Invalid, asyncio.run, client.sign(key, Order(transfer.payment.receiver, 1), expires=9))
+            self.assertRaises(Invalid, asyncio.run, client.submit(transfer))
+            self.assertEqual(asyncio.run(outcomes(transfer)), [Invalid])
+
+    def test_references(self):
+        for case in VECTORS["references"]:
+            with self.subTest(case["text"]):
+                if case["reference"]:
+                    self.assertEqual(payment(reference=case["text"]), payment(reference=case["reference"]))
+                else:
+                    self.assertRaises(Invalid, payment, reference=case["text"])
+
+    def test_receipts_of_retired_keys_and_none_after_a_rival_change(self):
+        chain = Chain(GENESIS, trusted_id=self.chain.id)
+        chain.read_epochs(chain.epochs_file() + bytes.fromhex(VECTORS["epochs"][1]["proof_bytes"]))
+        true, forged = (json.dumps(case["input"]) for case in VECTORS["epoch_receipts"])
+        chain.verify(true)
+        self.assertRaises(NotProven, chain.verify, forged)
+        self.assertRaises(NotProven, chain.read_epochs, bytes.fromhex(VECTORS["rival_epochs_file"]))
+        self.assertRaisesRegex(NotProven, "both proven", chain.verify, true)
+
+    def test_values_pass_between_processes_and_through_an_editor(self):
+        receipt = self.chain.verify(json.dumps(VECTORS["receipts"][0]["input"]))
+        copy, *rest = pickle.loads(pickle.dumps([receipt, receipt.transfer, receipt.payment]))
+        self.assertEqual((copy.id, copy.to_json()), (receipt.id, receipt.to_json()))
+        self.assertEqual(rest, [receipt.transfer, receipt.payment])
+        self.assertEqual(Transfer.from_json("\ufeff" + receipt.transfer.to_json()), receipt.transfer)
 
     def test_balance_proofs(self):
         for case in VECTORS["balances"]:

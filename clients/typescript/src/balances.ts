@@ -7,8 +7,8 @@ import type { Api } from "./http.js";
 import { ensureReached, type Tip } from "./tip.js";
 import { verifyBalance, type ProvenBalance } from "./verify.js";
 
-/** A validator that has just started has no snapshot, but will have the next. */
-const NO_SNAPSHOT_YET = ["not_found"];
+/** A validator that has no snapshot, or only an earlier one, will have the next. */
+const NO_SNAPSHOT_YET = ["not_found", "catching_up"];
 
 const Balance = struct({ balance: money, height: u64 });
 
@@ -34,7 +34,11 @@ export class Balances {
   }
 
   /** From the latest snapshot of a majority, or else from the first one that is late enough. */
-  async proven(address: string, since: number | undefined, signal?: AbortSignal): Promise<ProvenBalance> {
+  proven(address: string, since: number | undefined, signal?: AbortSignal): Promise<ProvenBalance> {
+    return this.tip.validators.inTime((signal) => this.#proven(address, since, signal), signal);
+  }
+
+  async #proven(address: string, since: number | undefined, signal: AbortSignal): Promise<ProvenBalance> {
     const { chain, epochs, validators } = this.tip;
     const [path, least] = [`/v1/accounts/${address}/proof`, Math.max(this.#snapshotHeight, since ?? 0)];
     const answers = new Map<string, ProvenBalance>();
@@ -44,23 +48,25 @@ export class Balances {
       return verifyBalance(chain, address, proof);
     };
     const question = async (api: Api, endIn = (_: number) => {}) => {
-      if (since === undefined) {
-        await epochs.onStatus(api, await api.request("/v1/status"));
-        const barrier = await this.tip.barrier(api);
-        // A liar could otherwise name a height that no snapshot will reach.
-        if (barrier > this.tip.floor) await this.tip.proveAt(api, barrier);
-      }
       answers.set(api.url, await fetch(api));
       // One of two may be paused.
       if (2 * answers.size >= validators.count) endIn(validators.options.patienceMs);
     };
+    const passBarrier = async (api: Api) => {
+      await epochs.onStatus(api, await api.request("/v1/status"));
+      const barrier = await this.tip.barrier(api);
+      // A liar could otherwise name a height that no snapshot will reach.
+      if (barrier > this.tip.floor) await this.tip.proveAt(api, barrier);
+    };
+    // A barrier has no proof, so a liar can name an old height.
+    if (since === undefined) await validators.majority(passBarrier, signal);
     await validators.survey(question, signal);
     if (!answers.size) {
       await validators.ask(question, signal, since === undefined ? NO_SNAPSHOT_YET : []);
       await validators.survey(question, signal);
     }
     // A slow node may have shown a rival, or that a quick one's signers had retired.
-    epochs.checkNoRival();
+    chain.checkNoRival();
     const kept = [...answers.values()].filter(({ proof }) => chain.isInside(proof.snapshot.manifest.header));
     ensure(kept.length, "WrongEpoch", "only retired keys have proven a balance");
     // The keys of an epoch that has ended may have leaked.

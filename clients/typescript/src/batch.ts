@@ -2,11 +2,11 @@
 
 import type { Chain } from "./chain.js";
 import { u64 } from "./codec.js";
-import { Deadline, sleep } from "./deadline.js";
-import { DECLINES, ensure, Expired, Problem, type Reason } from "./errors.js";
-import { audit } from "./expiry.js";
+import { Deadline, sleep, unlessAborted } from "./deadline.js";
+import { DECLINES, ensure, Expired, Problem, Unanswered, type Reason } from "./errors.js";
+import { audit, ensureAncestor } from "./expiry.js";
 import { REFUSALS } from "./failover.js";
-import { Hash, Receipt, type FinalityProof, type Transfer } from "./formats.js";
+import { Hash, Receipt, type BlockId, type FinalityProof, type Transfer } from "./formats.js";
 import type { Api, Json } from "./http.js";
 import { checkInclusion, growLevels, pathIn } from "./merkle.js";
 import { inTurns } from "./steps.js";
@@ -32,6 +32,8 @@ export class Batch {
   readonly #open: Map<Hash, Transfer>;
   readonly #settled = new Map<Hash, Receipt | Expired>();
   readonly #reasons = new Map<Hash, Reason>();
+  /** For each failure of a whole offer, what that node said of each transfer. */
+  readonly #codes = new WeakMap<Error, Map<Hash, string>>();
 
   constructor(
     readonly stretches: Stretches,
@@ -56,7 +58,16 @@ export class Batch {
     ]).catch((error) => (failure = error));
     call.abort();
     signal?.throwIfAborted();
-    return (id) => this.#settled.get(id) ?? failure;
+    return (id) => this.#settled.get(id) ?? this.#failureOf(id, failure);
+  }
+
+  #failureOf(id: Hash, shared: Error): Error {
+    if (!(shared instanceof Unanswered)) return shared;
+    const own = (failure: Error) => {
+      const codes = this.#codes.get(failure);
+      return codes ? new Problem(codes.get(id) ?? "pending") : failure;
+    };
+    return new Unanswered(new Map(Array.from(shared.failures, ([url, failure]) => [url, own(failure)])));
   }
 
   /** `null` is a proven expiry. */
@@ -89,8 +100,11 @@ export class Batch {
       if (!this.#open.size) return;
     }
     const codes = Array.from(this.#open.keys(), (id) => refused.get(id) ?? "pending");
+    if (!codes.length) return;
     // What may yet be settled comes before a refusal.
-    if (codes.length) throw new Problem(codes.find((code) => !REFUSALS.includes(code)) ?? codes[0]!);
+    const failure = new Problem(codes.find((code) => !REFUSALS.includes(code)) ?? codes[0]!);
+    this.#codes.set(failure, refused);
+    throw failure;
   }
 
   #onFinal(line: Json, block?: FinalityProof): void {
@@ -118,20 +132,24 @@ export class Batch {
   /** Reads every block that could hold a transfer with one of these `expiries`, and settles all such transfers. */
   async #scan(expiries: number[], signal: AbortSignal): Promise<void> {
     const validators = this.tip.validators.fork();
-    let next = 1;
-    for (const expires of expiries.sort((a, b) => a - b)) {
-      next = Math.max(next, expires - this.#chain.genesis.parameters.replay_window + 1);
-      for (; next <= expires; next++) {
-        const height = next;
-        await validators.ask((api) => this.#searchBlock(api, height), signal, REFUSALS);
+    // The highest block that has not been read, and its id if its child has been.
+    let next: { height: number; block?: BlockId } = { height: Infinity };
+    for (const expires of expiries.sort((a, b) => b - a)) {
+      if (expires < next.height) next = { height: expires };
+      while (next.height > Math.max(0, expires - this.#chain.genesis.parameters.replay_window)) {
+        const { height, block } = next;
+        const parent = await validators.ask((api) => this.#searchBlock(api, height, block), signal, REFUSALS);
+        next = { height: height - 1, block: parent };
       }
       for (const [id, { payment }] of this.#open) if (payment.expires === expires) this.#note(id, null);
     }
   }
 
-  async #searchBlock(api: Api, height: number): Promise<void> {
+  /** Gives the block's parent. */
+  async #searchBlock(api: Api, height: number, named?: BlockId): Promise<BlockId> {
     const answer = await this.stretches.block(api, height);
     const { proof, transfers } = await inTurns(checkBlock(this.#chain, height, answer), api.signal);
+    if (named) ensureAncestor(this.#chain.blockId(proof.header), named);
     const senders = new Set(Array.from(this.#open.values(), (it) => it.payment.sender));
     let levels: Hash[][] | undefined;
     for (const [index, transfer] of transfers.entries()) {
@@ -140,6 +158,7 @@ export class Batch {
       levels ??= await inTurns(growLevels(transfers), api.signal);
       this.#note(id, { transfer, index, path: pathIn(levels, index), block: proof });
     }
+    return proof.header.parent;
   }
 }
 
@@ -147,6 +166,7 @@ export class Batch {
 export async function* inBatches(
   transfers: Iterable<Transfer> | AsyncIterable<Transfer>,
   settle: (batch: Transfer[]) => Promise<Outcome[]>,
+  signal: AbortSignal,
 ): AsyncGenerator<Outcome, void> {
   const source = (async function* () {
     yield* transfers;
@@ -168,7 +188,8 @@ export async function* inBatches(
   try {
     while (!isOver || running.length) {
       const hasRoom = !isOver && running.length < BATCHES_IN_FLIGHT;
-      const outcomes = await Promise.race([...running.slice(0, 1), ...(hasRoom ? [pull().then(() => undefined)] : [])]);
+      const awaited = [...running.slice(0, 1), ...(hasRoom ? [pull().then(() => undefined)] : [])];
+      const outcomes = await unlessAborted(Promise.race(awaited), signal);
       if (outcomes) {
         void running.shift();
         yield* outcomes;

@@ -6,7 +6,7 @@ import { keyOf } from "./address.js";
 import { join, option, readObject, u16, u32, u64 } from "./codec.js";
 import { Committee, MAX_VALIDATORS } from "./committee.js";
 import { blsVerify, checkReceiver, edVerify, hash, isAccountOf, POSSESSION_TAG } from "./crypto.js";
-import { ensure, type Check } from "./errors.js";
+import { ensure, Invalid, type Check } from "./errors.js";
 import { Genesis, Hash, Header, Payment, Protocol, Transfer, UnprovenEntry } from "./formats.js";
 import type { BlockId, Currency, Entry, EpochChangeProof, Receipt } from "./formats.js";
 import type { VoteKey } from "./keys.js";
@@ -82,6 +82,7 @@ export class Chain {
   /** What each transfer held when its signature passed. One that was signed here is not checked again to be sent. */
   readonly #wellSigned = new WeakMap<Transfer, string>();
   #epochs: Epoch[];
+  #rival?: Invalid;
 
   /**
    * Takes the JSON of a genesis that you trust, and checks it, at the cost of a pairing for each validator.
@@ -171,13 +172,22 @@ export class Chain {
   addEpoch(epoch: Epoch): boolean {
     const known = this.#epochs[epoch.number];
     const cause = "keys have leaked. Keep both proofs, and ask whoever gave you the genesis for a trusted hash";
-    ensure(!known || known.hash === epoch.hash, "Rival", `two changes to epoch ${epoch.number} are proven: ${cause}`);
+    if (known && known.hash !== epoch.hash) {
+      const rival = new Invalid("Rival", `two changes to epoch ${epoch.number} are proven: ${cause}`);
+      throw (this.#rival = Object.assign(rival, { cause: epoch.proof }));
+    }
     if (!known) this.#epochs.push(epoch);
     return !known;
   }
 
+  /** @internal Once a rival change is proven, nothing is believed. */
+  checkNoRival(): void {
+    if (this.#rival) throw this.#rival;
+  }
+
   /** @internal A rule on the signatures for `slot`. Beyond the known epochs, they may be a later committee's. */
   ensureSigned(slot: number, holds: unknown, check: Check, detail: string): asserts holds {
+    this.checkNoRival();
     const advice = "the proof is of a later epoch than is known here; add the chain's epochs, and try again";
     ensure(holds || epochOf(slot) < this.#epochs.length, "UnknownEpoch", advice);
     ensure(holds, check, detail);

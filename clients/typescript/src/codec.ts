@@ -211,10 +211,12 @@ export function struct<F extends Fields>(fields: F): Codec<Struct<F>> {
 /** A struct that refuses unknown fields, lest a reader take an unsigned one for a signed one. */
 export function closed<F extends Fields>(fields: F): Codec<Struct<F>> {
   const open = struct(fields);
+  // The unknown name is not quoted, for a node may have chosen it.
+  const refusal = `unknown field; expected only ${Object.keys(fields).join(", ")}`;
   return {
     read(json) {
-      const unknown = Object.keys(readObject(json)).find((name) => !Object.hasOwn(fields, name));
-      ensure(unknown === undefined, "Malformed", `unknown field "${unknown?.replace(/[^ -~]/g, "?")}"`);
+      const isKnown = Object.keys(readObject(json)).every((name) => Object.hasOwn(fields, name));
+      ensure(isKnown, "Malformed", refusal);
       return open.read(json);
     },
     bytes: open.bytes,

@@ -26,6 +26,8 @@ export class Crowd {
   #list?: Watchlist;
   /** While pages are being fetched. It aborts when nobody waits for them. */
   #serving?: AbortController;
+  /** The place of the page that is being fetched. */
+  #awaited?: bigint;
   #height?: Promise<unknown>;
 
   constructor(
@@ -54,6 +56,8 @@ export class Crowd {
         const enter = () => {
           if (call.signal.aborted || lastWhole(from) + MOST_BLOCKS_BEHIND < this.tip.floor) return resolve(undefined);
           this.#requests.add((request = { address, from, place: order(from), resolve, reject }));
+          // The awaited page may be of a block that is yet to come.
+          if (this.#awaited !== undefined && request.place < this.#awaited) this.#stop();
           if (!this.#serving) void this.#serve((this.#serving = new AbortController()));
         };
         (this.#height ??= this.tip.refresh().catch(() => {})).then(enter).catch(reject);
@@ -66,7 +70,7 @@ export class Crowd {
 
   #stop(): void {
     this.#serving?.abort();
-    this.#serving = undefined;
+    this.#serving = this.#awaited = undefined;
   }
 
   async #serve({ signal }: AbortController): Promise<void> {
@@ -79,6 +83,7 @@ export class Crowd {
       if (!this.#list || requests.some(({ address }) => !this.#list!.addresses.has(address)))
         this.#list = new Watchlist(this.stretches, this.tip, new Set([...this.#members].map((it) => it.address)));
       const [list, first] = [this.#list, requests.reduce((one, other) => (other.place < one.place ? other : one))];
+      this.#awaited = first.place;
       try {
         this.#share(list, first.place, await list.page(first.from, signal));
       } catch (error) {

@@ -23,6 +23,7 @@ export class Deadline extends AbortController {
   constructor(
     readonly limitMs: number,
     parent?: AbortSignal,
+    readonly timeUp = () => new Error(`no answer in ${limitMs} ms`),
   ) {
     super();
     checkSignal(parent);
@@ -39,7 +40,7 @@ export class Deadline extends AbortController {
   renew(): void {
     if (this.signal.aborted) return;
     clearTimeout(this.#timer);
-    const expire = () => this.abort(new Error(`no answer in ${this.limitMs} ms`));
+    const expire = () => this.abort(this.timeUp());
     this.#timer = setTimeout(expire, Math.min(this.limitMs, LONGEST_TIMER_MS));
   }
 }
@@ -48,6 +49,15 @@ export class Deadline extends AbortController {
 export function sleep(ms: number, signal?: AbortSignal): Promise<unknown> {
   const end = new Deadline(ms, signal).signal;
   return end.aborted ? Promise.resolve() : new Promise((resolve) => end.addEventListener("abort", resolve));
+}
+
+/** For a caller's own `work`, which takes no signal. */
+export function unlessAborted<T>(work: Promise<T>, signal?: AbortSignal): Promise<T> {
+  return new Promise((resolve, reject) => {
+    const stopListening = onAbort(signal, () => reject(signal?.reason));
+    void work.then(resolve, reject).finally(stopListening);
+    signal?.throwIfAborted();
+  });
 }
 
 /** A semaphore: so many turns at once, in the order of asking. */

@@ -83,6 +83,13 @@ const REASONS = {
 export type Reason = keyof typeof REASONS;
 export const DECLINES = Object.keys(REASONS) as Reason[];
 
+/** The API's error codes. */
+export const CODES = new Set([
+  ...DECLINES,
+  ...["malformed", "too_large", "bad_signature", "expired", "zero_amount", "unsafe_receiver", "bad_proposal"],
+  ...["busy", "catching_up", "banned", "unavailable", "not_found", "method_not_allowed", "expiry_needed", "other"],
+]);
+
 /** Proven from the blocks: the transfer never took effect, and never will. It is safe to sign another. */
 export class Expired extends Error {
   override name = "Expired";

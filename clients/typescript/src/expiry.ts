@@ -1,7 +1,7 @@
 // Proves that a transfer is in none of the blocks that could hold it.
 
 import { checkChain, sameBlock, type Chain } from "./chain.js";
-import { ensure, Invalid } from "./errors.js";
+import { ensure, Problem } from "./errors.js";
 import { REFUSALS } from "./failover.js";
 import { BlockId, Excerpt, Hash, type Header, type Payment, type Receipt } from "./formats.js";
 import type { Api } from "./http.js";
@@ -55,16 +55,22 @@ export async function audit(
     for await (const line of api.sparing().stream(`/v1/transfers/${id}/excerpts?expires=${expires}&from=${height}`)) {
       const { listed, header } = verifyExcerpt(chain, block, id, line);
       // A fingerprint is half an id, and a sender can make two that share one. The block has the last word.
-      const receipt = listed && (await receiptIn(stretches, api, height, payment));
+      const receipt = listed && (await receiptIn(stretches, api, height, block, payment));
       if (receipt) return receipt;
       [height, block] = [height - 1, header.parent];
       if (height < next.height) next = { height, block };
       if (height < lowest) return null;
     }
-    throw new Invalid("BrokenChain", `the excerpts end before height ${height}`);
+    // That is no lie: a node that is cut off cannot rebuild the blocks that it has dropped.
+    throw new Problem("unavailable", 0, `the excerpts end before height ${height}`);
   };
   // That one has just answered, and the next in turn may be silent.
   return validators.fork(url).ask(search, signal, REFUSALS);
+}
+
+/** Certificates do not show that a block is the one that a later block names, for retired keys can sign another. */
+export function ensureAncestor(block: BlockId, named: BlockId): void {
+  ensure(sameBlock(block, named), "BrokenChain", "a block is not the parent of the next");
 }
 
 async function awaitHeader(stretches: Stretches, tip: Tip, api: Api, height: number): Promise<Header> {
@@ -81,10 +87,12 @@ async function receiptIn(
   stretches: Stretches,
   api: Api,
   height: number,
+  block: BlockId,
   payment: Payment,
 ): Promise<Receipt | undefined> {
   const [{ chain }, answer] = [stretches, await stretches.block(api, height)];
   const { proof, transfers } = await inTurns(checkBlock(chain, height, answer), api.signal);
+  ensureAncestor(chain.blockId(proof.header), block);
   const id = chain.transferId(payment);
   const index = transfers.findIndex(
     (it) => it.payment.sender === payment.sender && chain.transferId(it.payment) === id,

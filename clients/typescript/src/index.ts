@@ -15,5 +15,5 @@ export { referenceOf, referenceText } from "./reference.js";
 export type { Order, RawSignature, Signer } from "./signing.js";
 export { verifyStatement, type Statement } from "./statement.js";
 export { timeBounds, type TimeBounds } from "./time.js";
-export { verifyBalance, type ProvenBalance } from "./verify.js";
+export { ANY_TRANSFER, verifyBalance, type ProvenBalance } from "./verify.js";
 export { verifyBlock, verifyCertificate, verifyProof, verifyReceipt, verifySlot, type SlotOutcome } from "./verify.js";

@@ -4,7 +4,7 @@ import { epochOf, type Chain, type Epoch } from "./chain.js";
 import { items, readObject, u32 } from "./codec.js";
 import { Turns } from "./deadline.js";
 import { epochsFile, extendChain, hashOf } from "./epochs.js";
-import { ensure, Invalid } from "./errors.js";
+import { ensure } from "./errors.js";
 import { EpochChangeProof, Hash, Header } from "./formats.js";
 import type { Api } from "./http.js";
 import type { Options } from "./options.js";
@@ -20,8 +20,6 @@ export class Epochs {
   readonly #turns = new Map<string, Turns>();
   /** The latest epoch of which a block is proven. */
   #begun = 0;
-  /** Once a rival change is proven, nothing is believed. */
-  #rival?: Invalid;
 
   constructor(
     readonly chain: Chain,
@@ -42,6 +40,8 @@ export class Epochs {
     const { number, hash } = this.chain.epochAt(slot);
     if (number <= this.#begun) return;
     this.#begun = number;
+    // The hash that the caller keeps must only move on.
+    if (number < (this.#trustedEpoch?.number ?? Infinity)) return;
     // Apart from this call, so that what it throws is not taken for a node's failure.
     if (this.#onEpoch) queueMicrotask(() => this.#onEpoch!(epochsFile(this.chain), hash));
   }
@@ -76,7 +76,8 @@ export class Epochs {
   }
 
   async #fetchUnless(api: Api, fromFirst: boolean, isNeedless: () => boolean): Promise<void> {
-    if (!this.#rival && !isNeedless()) {
+    this.chain.checkNoRival();
+    if (!isNeedless()) {
       const turns = this.#turns.get(api.url) ?? new Turns(1);
       this.#turns.set(api.url, turns);
       const giveBack = await turns.take(api.signal);
@@ -86,11 +87,7 @@ export class Epochs {
         giveBack();
       }
     }
-    this.checkNoRival();
-  }
-
-  checkNoRival(): void {
-    if (this.#rival) throw this.#rival;
+    this.chain.checkNoRival();
   }
 
   async #download(api: Api, known: Epoch): Promise<void> {
@@ -124,12 +121,7 @@ export class Epochs {
       if (known?.hash === hashOf(this.chain, proof.change)) continue;
       const isOpen = proof.change.epoch > (this.#trustedEpoch?.number ?? 0);
       ensure(isOpen, "Untrusted", "the node's epoch changes do not lead to the trusted hash");
-      try {
-        extendChain(this.chain, proof);
-      } catch (error) {
-        if (error instanceof Invalid && error.check === "Rival") this.#rival = Object.assign(error, { cause: proof });
-        throw error;
-      }
+      extendChain(this.chain, proof);
       yield;
     }
   }

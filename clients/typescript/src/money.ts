@@ -4,6 +4,7 @@ import { money } from "./codec.js";
 import { hasSmallOrder } from "./crypto.js";
 import { ensure, type Check } from "./errors.js";
 import type { Address, Currency, Parameter } from "./formats.js";
+import { Amount } from "./signing.js";
 
 /** The rules of one epoch. Amounts are decimal strings. */
 export type Money = Readonly<{
@@ -52,7 +53,7 @@ export function moneyAfter(present: Money, settings: Parameter[], check: Check):
 
 /** Such as `12.50 USD` for 1,250 units, or `1250` with no currency. */
 export function formatAmount(units: bigint | string, currency?: Currency): string {
-  const digits = money.read(String(units));
+  const digits = Amount.read(units);
   if (!currency) return digits;
   const padded = digits.padStart(currency.decimals + 1, "0");
   const point = padded.length - currency.decimals;
@@ -61,7 +62,8 @@ export function formatAmount(units: bigint | string, currency?: Currency): strin
 
 /** Reads `1250` as so many units, and `12.50 USD` by the `currency`. A bare `12.50` could mean either, so it is refused. */
 export function parseAmount(text: string, currency?: Currency): bigint {
-  const [, whole, fraction, code] = /^([0-9]+)(?:(?:\.([0-9]+))?\s*([a-z][a-z0-9]*))?$/i.exec(text) ?? [];
+  const typed = typeof text === "string" ? text : Amount.read(text);
+  const [, whole, fraction, code] = /^([0-9]+)(?:(?:\.([0-9]+))?\s*([a-z][a-z0-9]*))?$/i.exec(typed) ?? [];
   const zeros = "0".repeat(code ? (currency?.decimals ?? 0) : 0);
   const fits = whole && (!code || code.toUpperCase() === currency?.code) && (fraction ?? zeros).length === zeros.length;
   ensure(

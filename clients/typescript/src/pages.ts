@@ -12,6 +12,7 @@ import { ensureReached, type Tip } from "./tip.js";
 
 /** An empty page that promises more is an answer only if it passes so many blocks, or its reader might never end. */
 const LEAST_STRIDE_BLOCKS = 256;
+const CROSS_CHECKS_AT_ONCE = 4;
 const NO_STATEMENTS = "keeps no statements, as validators do not; ask a node that runs `tidewater follow`";
 
 /** One account's pages. */
@@ -107,7 +108,18 @@ export class Pages {
     const transfers = items(page.transfers);
     if (transfers.length) await this.tip.refreshEpochs();
     if (transfers.length) transfers.push(await this.stretches.completeReceipt(api, transfers.pop()));
-    return inTurns(checkStatement(this.tip.chain, this.address, from, { ...page, transfers }), api.signal);
+    const checked = await inTurns(
+      checkStatement(this.tip.chain, this.address, from, { ...page, transfers }),
+      api.signal,
+    );
+    const blocks = new Map(
+      checked.transfers.map(({ block }) => [this.tip.chain.blockId(block.header).hash, block]),
+    ).values();
+    const crossCheck = async () => {
+      for (const block of blocks) await this.stretches.crossCheck(api, block);
+    };
+    await Promise.all(Array.from({ length: CROSS_CHECKS_AT_ONCE }, crossCheck));
+    return checked;
   }
 
   /**

@@ -5,7 +5,7 @@ import { string } from "./codec.js";
 import { attempt, ensure } from "./errors.js";
 import { Reference } from "./formats.js";
 
-const isPrintable = (text: string) => /^(?![\p{M} ])[\p{L}\p{M}\p{N}\p{P}\p{S} ]+(?<! )$/u.test(text);
+const isPrintable = (text: string) => /^(?![\p{Grapheme_Extend} ])[\p{L}\p{M}\p{N}\p{P}\p{S} ]+(?<! )$/u.test(text);
 
 /** The reference that holds `text`, of up to 16 bytes, padded with zero bytes. A UUID or 32 hex digits stand for themselves. */
 export function referenceOf(text: string): string {

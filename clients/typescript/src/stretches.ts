@@ -1,7 +1,7 @@
 // After a stretch without finality, each block's only proof lists all the rest of the stretch, which may be more than
 // any answer holds. So answers are asked for with a gap in such a proof, and its headers are fetched in pages.
 
-import type { Chain } from "./chain.js";
+import { sameBlock, type Chain } from "./chain.js";
 import { items, readObject } from "./codec.js";
 import { sleep } from "./deadline.js";
 import { ensure, hasCode } from "./errors.js";
@@ -10,13 +10,15 @@ import { Header, type FinalityProof } from "./formats.js";
 import type { Api } from "./http.js";
 import type { Epochs } from "./learning.js";
 import { inTurns } from "./steps.js";
-import { checkAncestors, checkProof } from "./verify.js";
+import { checkAncestors, checkProof, claimedFinal, outline } from "./verify.js";
 
 /** For the query of whatever has a proof. So few descendants need no room at a busy server. */
 export const ABRIDGED = "descendants=128";
 /** So many come in a page, which is 1.8 MB. */
 const PAGE = 4096;
 const BUSY_PAUSE_MS = 250;
+/** A node that was waited for in vain is left out for so many such waits, or it would hold up every block. */
+const SILENT_WAITS = 10;
 
 /** If `proof` leaves descendants out, the height of its block, and the unchecked proof of its last descendant. */
 export function gapIn(proof: unknown): { height: number; end: unknown } | undefined {
@@ -41,6 +43,8 @@ async function pageFrom(api: Api, height: number): Promise<unknown> {
 export class Stretches {
   /** The last proof that had to be fetched. It proves every later block of its stretch too. */
   #kept?: FinalityProof;
+  /** By URL, until when a node is left out of `crossCheck`. */
+  readonly #silentUntil = new Map<string, number>();
 
   constructor(
     readonly chain: Chain,
@@ -54,6 +58,44 @@ export class Stretches {
    */
   async complete(api: Api, proof: unknown): Promise<unknown> {
     await this.epochs.cover(api, proof);
+    const whole = await this.#fill(api, proof);
+    await this.crossCheck(api, whole);
+    return whole;
+  }
+
+  /**
+   * Retired keys can certify any block of their own time. So a block that the latest committee has not certified is
+   * put to the other nodes, and more must have it than can prove another at its height.
+   */
+  async crossCheck(source: Api, proof: unknown): Promise<void> {
+    const { chain, validators } = this;
+    const { header, finality } = outline(proof);
+    const isLatest =
+      chain.epochAt(claimedFinal(finality).block.slot).committee.id === chain.epochs.at(-1)!.committee.id;
+    if (isLatest || validators.count === 1) return;
+    const [id, votes, waiting] = [chain.blockId(header), new Map([[source.url, true]]), new Set<string>()];
+    const vote = async (api: Api) => {
+      const told = await api.request(`/v1/blocks/${header.height}?transfers=false&${ABRIDGED}`);
+      const isSame = (other: FinalityProof) => sameBlock(chain.blockId(other.header), id);
+      votes.set(api.url, isSame(outline(told.proof)) || isSame(await this.#fetch(api, header.height)));
+    };
+    const question = async (api: Api, endIn: (ms: number) => void) => {
+      endIn(validators.objectionMs);
+      if (!votes.has(api.url) && performance.now() >= (this.#silentUntil.get(api.url) ?? 0)) {
+        waiting.add(api.url);
+        await vote(api).finally(() => api.signal?.aborted || waiting.delete(api.url));
+      }
+      if (!votes.get(api.url)) throw new Error("it does not have that block");
+    };
+    if (!(await validators.quietFork().survey(question, source.signal)))
+      for (const url of waiting) this.#silentUntil.set(url, performance.now() + SILENT_WAITS * validators.objectionMs);
+    const ayes = [...votes.values()].filter(Boolean).length;
+    // Which of them lies is not known, so this is no `Invalid`.
+    if (2 * ayes <= votes.size)
+      throw new Error("another node proves another block at that height: retired keys have leaked");
+  }
+
+  async #fill(api: Api, proof: unknown): Promise<unknown> {
     const { height } = gapIn(proof) ?? {};
     if (height === undefined) return proof;
     // No honest node gives that proof, so none would end the walk.

@@ -34,6 +34,11 @@ interface Sighting {
   datedAgeMs?: number;
 }
 
+interface Survey {
+  sightings: Sighting[];
+  isMajority: boolean;
+}
+
 /** An answer below the height that it must reflect is no lie: its node may be behind. */
 export function ensureReached(height: number, least: number): void {
   if (height < least) throw new Problem("catching_up");
@@ -79,7 +84,8 @@ export class Tip {
     if (this.validators.count > 1 && performance.now() - this.#surveyed.at > intervalMs) {
       // Nobody waits for these answers, so a failure is not reported, and costs no node its place.
       const done = this.validators.quietFork().survey(async (api, endIn) => {
-        endIn(Math.min(this.validators.options.patienceMs, MOST_TILL_WAIT_MS));
+        const { objectionMs, options } = this.validators;
+        endIn(options.till ? Math.min(objectionMs, MOST_TILL_WAIT_MS) : objectionMs);
         await this.epochs.onStatus(api, await api.request("/v1/status"));
       });
       this.#surveyed = { at: performance.now(), done };
@@ -89,7 +95,9 @@ export class Tip {
 
   /** An answer with no proof does not show which chain it is about. */
   async checkChain(api: Api): Promise<void> {
-    const status = await api.request("/v1/status");
+    const status = await api.request("/v1/status").catch((error) => {
+      throw hasCode(error, ["not_found"]) ? new Problem("no_api", 0, "has no /v1/status; check the URL's path") : error;
+    });
     if (status.chain_id !== this.chain.id) throw new Error("it serves another chain");
     await this.epochs.onStatus(api, status);
   }
@@ -136,9 +144,20 @@ export class Tip {
    * Raises the floor to the best height of a majority of current nodes, or of all that answer: an old height has a good
    * proof too. A node is current if its block is dated about now, or else once it has passed a barrier.
    */
-  async refresh(signal?: AbortSignal): Promise<{ sightings: Sighting[]; isMajority: boolean }> {
+  refresh(signal?: AbortSignal): Promise<Survey> {
+    return this.validators.inTime((signal) => this.#refresh(signal, false), signal);
+  }
+
+  /** Like `refresh`, and gives the floor. It fails unless some node is current, so the epochs are current too. */
+  async current(signal?: AbortSignal): Promise<number> {
+    await this.validators.inTime((signal) => this.#refresh(signal, true), signal);
+    return this.floor;
+  }
+
+  async #refresh(signal: AbortSignal, needsCurrent: boolean): Promise<Survey> {
     const { till, patienceMs } = this.validators.options;
     const [floor, sightings] = [this.floor, [] as Sighting[]];
+    let isCurrent = false;
     const sight = async (api: Api, height: number) => {
       // A slow machine must not take the time of its own pairing for the age of the block.
       const [came, cameMs] = [performance.now(), Date.now()];
@@ -156,7 +175,7 @@ export class Tip {
       return { height: u64.read(status.height), isOld: this.#isOld(status.unix_ms) };
     };
     const fromStatus = async (api: Api) => sight(api, (await statusOf(api)).height);
-    const confirm = async (api: Api, endIn: (ms: number) => void) => {
+    const confirm = async (api: Api, endIn = (_: number) => {}) => {
       const status = await statusOf(api);
       // If the date will not do, the barrier comes first, and one proof serves both. In a stall it may never come.
       const barrier = status.isOld ? this.barrier(api) : undefined;
@@ -164,10 +183,16 @@ export class Tip {
       const isDated = await sight(api, typeof passed === "number" ? Math.max(passed, status.height) : status.height);
       if (till) endIn(MOST_TILL_WAIT_MS);
       // A liar can feign a barrier, but not a date.
-      if (isDated) return endIn(patienceMs);
-      const height = await (barrier ?? this.barrier(api));
-      if (height !== passed) await sight(api, height);
-      ensureReached(height, floor);
+      if (isDated) endIn(patienceMs);
+      else {
+        const height = await (barrier ?? this.barrier(api));
+        if (height !== passed) await sight(api, height);
+        ensureReached(height, floor);
+        // Only a status tells of a pending change, and the first may be from a stale node behind the same URL.
+        const least = height - this.chain.genesis.parameters.replay_window;
+        if (needsCurrent && status.height < least) ensureReached((await statusOf(api)).height, least);
+      }
+      isCurrent = true;
     };
     let isMajority = await this.validators.survey(confirm, signal);
     if (!sightings.length) {
@@ -175,9 +200,10 @@ export class Tip {
       await this.validators.ask(fromStatus, signal);
       isMajority = await this.validators.survey(confirm, signal);
     }
-    this.#surveyed.at = performance.now();
+    if (needsCurrent && !isCurrent) await this.validators.ask(confirm, signal);
+    if (isMajority || till) this.#surveyed.at = performance.now();
     // A slow node may have shown a rival, or that a quick one's signers had retired.
-    this.epochs.checkNoRival();
+    this.chain.checkNoRival();
     const kept = sightings.filter(({ height }) => height <= this.floor);
     ensure(kept.length, "WrongEpoch", "only retired keys have proven a height");
     return { sightings: kept, isMajority };

@@ -43,7 +43,7 @@ const MOST_PASSED = 1024;
 const passedOn = new WeakMap<Chain, Set<string>>();
 
 export function verifyCertificate(chain: Chain, json: unknown): Certificate {
-  checkChain(chain);
+  checkChain(chain).checkNoRival();
   const [certificate, passed] = [Certificate.read(json), passedOn.get(chain) ?? new Set<string>()];
   const whole = JSON.stringify(certificate);
   // A pass by the latest committee says nothing once the slot is known to be another's.
@@ -130,17 +130,24 @@ export function* checkReceipt(chain: Chain, json: unknown, awaitedId?: string): 
   return { ...receipt, block: yield* checkProof(chain, fields.block) };
 }
 
+/** In place of an id, for a payee who has none, and compares the payment with its invoice. */
+export const ANY_TRANSFER = Symbol("any transfer");
+
 /**
  * Proves that a transfer is final. Without `awaitedId`, it is up to you to see that it is the right one.
  * Its height must be at least `notBefore`. Keys that were retired by then can forge no such receipt.
+ * An argument that is given as `undefined` is refused, for a misspelt name must not turn its check off.
  */
-export function verifyReceipt(chain: Chain, json: unknown, awaitedId?: string, notBefore = 0): Receipt {
-  const receipt = atOnce(checkReceipt(checkChain(chain), json, awaitedId));
-  ensure(
-    receipt.block.header.height >= u64.read(notBefore),
-    "WrongBlock",
-    `this receipt is before height ${notBefore}`,
-  );
+export function verifyReceipt(
+  chain: Chain,
+  json: unknown,
+  ...wanted: [awaitedId?: string | typeof ANY_TRANSFER, notBefore?: number]
+): Receipt {
+  checkChain(chain);
+  const awaitedId = wanted.length > 0 && wanted[0] !== ANY_TRANSFER ? Hash.read(wanted[0]) : undefined;
+  const notBefore = wanted.length > 1 ? u64.read(wanted[1]) : 0;
+  const receipt = atOnce(checkReceipt(chain, json, awaitedId));
+  ensure(receipt.block.header.height >= notBefore, "WrongBlock", `this receipt is before height ${notBefore}`);
   return receipt;
 }
 

@@ -72,6 +72,10 @@ test("an offline check refuses an argument that it would misread", () => {
   const page = { transfers: [], next: "9.0", more: false };
   for (const call of [
     () => offline.verifyReceipt(chain, receipt, null),
+    () => offline.verifyReceipt(chain, receipt, undefined),
+    () => offline.verifyReceipt(chain, receipt, chain.transferId(receipt.transfer.payment), undefined),
+    () => offline.parseAmount(2 ** 60),
+    () => offline.formatAmount(2 ** 60),
     () => offline.verifySlot(chain, skipped.slot + 0.5, skipped.proof),
     () => offline.verifyBlock(chain, "1", { proof: receipt.block }),
     () => offline.verifyStatement(chain, receiver, 5.1, page),

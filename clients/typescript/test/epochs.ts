@@ -65,6 +65,25 @@ export function epochSuite(vectors: any): Suite {
       ),
     "proofs across epochs": () =>
       cases(vectors.epoch_proofs, ({ known, proof }) => void verifyProof(knowing(known), proof)),
+    async "receipts and blocks of retired keys"() {
+      const chain = knowing(2);
+      await cases(vectors.epoch_receipts, (input) => void verifyReceipt(chain, input));
+      await cases(
+        vectors.epoch_receipts,
+        ({ block, transfer }) => void verifyBlock(chain, block.header.height, { proof: block, transfers: [transfer] }),
+      );
+    },
+    async "a chain that was shown a rival change verifies nothing"() {
+      const [chain, { address, proof }] = [knowing(2), vectors.balances.find((it: any) => it.valid).input];
+      const checks = [
+        () => verifyReceipt(chain, vectors.receipts[0].input),
+        () => verifyBalance(chain, address, proof),
+        () => verifyEvidence(chain, vectors.evidence.find((it: any) => it.valid).input),
+      ];
+      for (const check of checks) check();
+      await fails(() => readEpochs(chain, hexToBytes(vectors.rival_epochs_file)), "Rival");
+      for (const check of checks) await fails(check, "Rival");
+    },
     "epochs files": () =>
       cases(vectors.epoch_files, ({ file, trusted }) =>
         allOrNothing(fresh(), (chain) => {

@@ -7,6 +7,7 @@ import { setTimeout as sleep } from "node:timers/promises";
 import { hexToBytes } from "@noble/hashes/utils.js";
 import { hash } from "../src/crypto.js";
 import { Account, Chain, Client, Expired, Unanswered, type Excerpt, type Options } from "../src/index.js";
+import { fingerprint, leaf } from "../src/merkle.js";
 import { readVectors, serve } from "./harness.js";
 import { fastFinal } from "./secrets.js";
 
@@ -81,7 +82,7 @@ test("the oldest block is needed too", async (context) => {
     /end before height 745/.test(failure.message) && caught.abort(failure);
   const short: Sender = (lines, response) => honest(lines.slice(0, -1), response);
   const merchant = await client(context, [short], { onFailure });
-  await assert.rejects(merchant.submit(transfer, caught.signal), { check: "BrokenChain" });
+  await assert.rejects(merchant.submit(transfer, caught.signal), { code: "unavailable" });
 });
 
 test("the check ends with its call's timeout, and leaves no request open", async (context) => {
@@ -92,4 +93,44 @@ test("the check ends with its call's timeout, and leaves no request open", async
   };
   await assert.rejects((await client(context, [watched], { timeoutMs: 2_500 })).submit(transfer), Unanswered);
   await Promise.all(requests);
+});
+
+test("a certified block that is no ancestor of the last proves no expiry, of one transfer or of many", async (context) => {
+  const account = new Account(vectors.keys.account_seed);
+  const many = Array.from({ length: 19 }, (_, at) =>
+    chain.sign(account, { ...transfer.payment, amount: at + 1, expires: 2 }),
+  );
+  const paid = many.at(-1)!;
+  const page = [fingerprint(chain.transferId(paid.payment))];
+  const empty = {
+    ...vectors.blocks[0].header,
+    slot: 1,
+    height: 1,
+    transfers: 0,
+    root: "00".repeat(32),
+    register: "00".repeat(32),
+  };
+  const first = { ...empty, transfers: 1, root: leaf(paid), register: hash(hexToBytes(`00${page[0]}`)) };
+  const second = { ...empty, slot: 2, height: 2, parent: chain.blockId(first) };
+  const [forged, last] = [empty, second].map((header) => ({
+    proof: { header, descendants: [], finality: fastFinal(chain, chain.blockId(header)) },
+    transfers: [],
+  }));
+  const linesFor = (path: string) => {
+    if (path.includes("/excerpts")) return [second, first].map((header) => ({ header, page, index: 0, path: [] }));
+    if (path.startsWith("/v1/transfers")) return [{ type: "rejected", line: 1, code: "expired" }];
+    return [path.startsWith("/v1/blocks/1") ? forged : last];
+  };
+  const url = await serve(context, ({ url }, response) =>
+    response.setHeader("content-type", "application/json").end(
+      linesFor(url!)
+        .map((line) => JSON.stringify(line))
+        .join("\n"),
+    ),
+  );
+  for (const batch of [[paid], many]) {
+    const caught = new AbortController();
+    const client = new Client(chain, [url], { onFailure: (_, failure) => "check" in failure && caught.abort(failure) });
+    await assert.rejects(client.submitMany(batch, caught.signal).next(), { check: "BrokenChain" });
+  }
 });

@@ -193,7 +193,9 @@ test("nor does a quick height", async (context) => {
 });
 
 test("a liar's `pending` does not hold up the search for a block", async (context) => {
-  const reader = await client(context, [async () => refusal("pending"), async () => refusal("not_found")]);
+  const lacking: Script = async (path) =>
+    path === "/v1/status" ? [200, { chain_id: chain.id }] : refusal("not_found");
+  const reader = await client(context, [async () => refusal("pending"), lacking]);
   assert.equal(await reader.block(height + 1, AbortSignal.timeout(30_000)), undefined);
 });
 

@@ -232,3 +232,32 @@ test("a proven balance waits for a node's first snapshot", async (context) => {
   const client = new Client(chain, [await balancer(context, [node])]);
   assert.equal((await client.provenBalance(input.address)).balance, BigInt(result));
 });
+
+const listed = (await readVectors()).balances.find((it: any) => it.valid);
+const SNAPSHOT_AT = listed.input.proof.snapshot.manifest.header.height;
+const proving =
+  (answer: () => Answer): Node =>
+  (url, request) =>
+    url.pathname.endsWith("/proof") ? answer() : nodeAt(SNAPSHOT_AT)(url, request);
+
+test("one node of three cannot make an old snapshot the current one", async (context) => {
+  const nodes = [nodeAt(60, false), nodeAt(60, false), proving(() => [200, listed.input.proof])];
+  const apis = await Promise.all(nodes.map((node) => balancer(context, [node])));
+  await assert.rejects(new Client(chain, apis, { timeoutMs: 2_000 }).provenBalance(listed.input.address), {
+    name: "Unanswered",
+  });
+});
+
+test("a liar's refusal does not end the wait for a snapshot", async (context) => {
+  let asked = 0;
+  const honest = proving(() => (++asked < 13 ? [503, { code: "catching_up" }] : [200, listed.input.proof]));
+  const nodes = [proving(() => [422, { code: "insufficient_funds" }]), honest, honest];
+  const client = new Client(chain, await Promise.all(nodes.map((node) => balancer(context, [node]))));
+  assert.equal((await client.provenBalance(listed.input.address)).balance, BigInt(listed.result));
+});
+
+test("a URL with a wrong path cannot say that a block does not exist", async (context) => {
+  await assert.rejects(new Client(chain, [await balancer(context, [() => NOT_FOUND])]).block(1), {
+    name: "Unanswered",
+  });
+});

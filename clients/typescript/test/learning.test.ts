@@ -3,7 +3,7 @@
 import assert from "node:assert/strict";
 import { test, type TestContext } from "node:test";
 import { setTimeout } from "node:timers/promises";
-import { Chain, Client, extendChain, readEpochs, verifyReceipt, type Options } from "../src/index.js";
+import { ANY_TRANSFER, Chain, Client, extendChain, readEpochs, verifyReceipt, type Options } from "../src/index.js";
 import { readVectors } from "./harness.js";
 import { balancer, nodeAt, PAID_AT, receipt, shop, type Node } from "./nodes.js";
 import { fastFinal } from "./secrets.js";
@@ -84,6 +84,38 @@ test("retired keys give no height and no slot by being quicker than an honest no
 });
 
 test("a payee refuses a receipt from before its invoice", () => {
-  verifyReceipt(fresh(), receipt, undefined, PAID_AT);
-  assert.throws(() => verifyReceipt(fresh(), receipt, undefined, PAID_AT + 1), /before height/);
+  verifyReceipt(fresh(), receipt, ANY_TRANSFER, PAID_AT);
+  assert.throws(() => verifyReceipt(fresh(), receipt, ANY_TRANSFER, PAID_AT + 1), /before height/);
+});
+
+test("a proof of an earlier epoch does not move the kept hash back", async (context) => {
+  const [chain, kept] = [fresh(), [] as string[]];
+  for (const proof of proofs) extendChain(chain, proof);
+  const url = await balancer(context, [nodeAfter(proofs.slice(0, 1))]);
+  const client = new Client(chain, [url], { trustedHash, onEpoch: (_, hash) => kept.push(hash) });
+  assert.equal((await client.slot(1e10 + 1))?.status, "final");
+  assert.deepEqual(kept, []);
+});
+
+test("no fee is quoted by the epochs of a node that is far behind another at its URL", async (context) => {
+  const mixed: Node = (url, request) => nodeAt(url.pathname === "/v1/status" ? 3 : 1_100)(url, request);
+  const [client, signal] = await strict(context, [mixed]);
+  await assert.rejects(client.fee(signal), { code: "catching_up" });
+  assert.equal(await (await strict(context, [nodeAt(1_100)]))[0].fee(), 0n);
+});
+
+test("retired keys forge no receipt of their own time for a client that has other nodes", async (context) => {
+  const chain = fresh();
+  extendChain(chain, proofs[0]);
+  const header = { ...receipt.block.header, root: "07".repeat(32) };
+  const proof = { header, descendants: [], finality: fastFinal(chain, chain.blockId(header)) };
+  const unpaid: Node = () => [200, { chain_id: chain.id, height: PAID_AT, status: "unknown", proof }];
+  for (const [others, expected] of [
+    [unpaid, undefined],
+    [nodeAt(PAID_AT), receipt],
+  ] as const) {
+    const urls = await Promise.all([nodeAt(PAID_AT), others, others].map((node) => balancer(context, [node])));
+    const client = new Client(chain, urls, { patienceMs: 60_000 });
+    assert.deepEqual(await client.receipt(chain.transferId(receipt.transfer.payment)), expected);
+  }
 });

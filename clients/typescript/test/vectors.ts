@@ -5,13 +5,14 @@ import { sha256 } from "@noble/hashes/sha2.js";
 import { bytesToHex as hex, hexToBytes, utf8ToBytes } from "@noble/hashes/utils.js";
 import { join } from "../src/codec.js";
 import { blsVerify, edVerify, hash, VOTE_TAG } from "../src/crypto.js";
+import { attempt } from "../src/errors.js";
 import { Finality, Genesis, Header, Payment, SliceHeader, Transfer, UnprovenEntry, Vote } from "../src/formats.js";
 import { Account, Chain, verifyCertificate, verifyEvidence, verifyReceipt, verifySlot } from "../src/index.js";
-import { addressOf, Client, keyOf, timeBounds, verifyBalance, verifyExcerpt } from "../src/index.js";
+import { addressOf, Client, keyOf, referenceOf, timeBounds, verifyBalance, verifyExcerpt } from "../src/index.js";
 import { growTree, leaf } from "../src/merkle.js";
 import { atOnce } from "../src/steps.js";
 import { epochSuite } from "./epochs.js";
-import { cases, equal, fails, type Suite } from "./expect.js";
+import { cases, equal, fails, nameOf, type Suite } from "./expect.js";
 import { moneySuite } from "./money.js";
 import { blsKeyGen } from "./secrets.js";
 
@@ -49,6 +50,23 @@ export function vectorSuite(vectors: any): Suite {
         await fails(() => client.sign(account, { receiver, amount: 1n }), "UnsafeAddress", key);
         await fails(() => client.submit({ payment: { ...payment, receiver }, signature }), "UnsafeAddress", key);
       }
+    },
+    async "nothing is signed or sent to an address that has no key, or needs none"() {
+      const account = new Account(keys.account_seed);
+      const client = new Client(chain, ["http://127.0.0.1:1"], { timeoutMs: 1 });
+      for (const transfer of vectors.unsafe_transfers) {
+        await fails(() => chain.sign(account, transfer.payment), "UnsafeAddress");
+        await fails(() => chain.signAsync(account, transfer.payment), "UnsafeAddress");
+        await fails(() => client.sign(account, { receiver: transfer.payment.receiver, amount: 1n }), "UnsafeAddress");
+        await fails(() => client.submit(transfer), "UnsafeAddress");
+        const outcomes = [];
+        for await (const { error } of client.submitMany([transfer])) outcomes.push(nameOf(error));
+        equal(outcomes, ["UnsafeAddress"]);
+      }
+    },
+    references() {
+      for (const { text, reference } of vectors.references)
+        equal(attempt(() => referenceOf(text)) ?? null, reference, text);
     },
     async genesis() {
       equal(hex(Genesis.bytes(chain.genesis)), vectors.genesis_bytes);

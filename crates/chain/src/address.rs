@@ -5,6 +5,7 @@ use std::str::FromStr;
 
 use bech32::{Bech32m, ByteIterExt, Checksum, Fe32IterExt, Hrp};
 use borsh::{BorshDeserialize, BorshSerialize};
+use curve25519_dalek::edwards::CompressedEdwardsY;
 
 const PREFIX: Hrp = Hrp::parse_unchecked("tide");
 
@@ -48,6 +49,17 @@ pub enum BadAddress {
     Typo,
 }
 
+/// Why no client pays an address.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, thiserror::Error)]
+pub enum UnsafeReceiver {
+    /// It is no point of the curve.
+    #[error("no key has this address, so the money would be lost; ask the receiver for its own")]
+    NoKey,
+    /// It has small order.
+    #[error("anyone can spend from this address; ask the receiver for its own")]
+    SmallOrder,
+}
+
 /// The `y` of each point of small order: 0, 1, -1, the two of order 8, and then 0 and 1 with the field's prime added. With
 /// either sign, these are the 14 ways to write such a point.
 const SMALL_ORDER: [[u64; 4]; 7] = [
@@ -69,6 +81,12 @@ impl Address {
         let mut y: [u64; 4] = std::array::from_fn(|word| u64::from_le_bytes(self.0.as_chunks().0[word]));
         y[3] &= !0 >> 1;
         SMALL_ORDER.iter().any(|small| small[0] == y[0] && *small == y)
+    }
+
+    /// What every client asks before it signs or sends. The chain pays an address that is no point, but nobody means to.
+    pub fn check_receiver(&self) -> Result<(), UnsafeReceiver> {
+        CompressedEdwardsY(self.0).decompress().ok_or(UnsafeReceiver::NoKey)?;
+        if self.has_small_order() { Err(UnsafeReceiver::SmallOrder) } else { Ok(()) }
     }
 
     fn encode(&self) -> [u8; CHARACTERS] {

@@ -128,6 +128,7 @@ impl Certificate {
 
     fn check(&self, verifier: &dyn Verifier) -> Result<(), ProofError> {
         let (chain, slot) = (verifier.chain(), self.claim.slot());
+        chain.check_no_rival()?;
         let committee = chain.committee(slot);
         let mut parts = Vec::with_capacity(2);
         parts.extend(self.votes.as_ref().map(|votes| (self.claim.vote(), votes)));

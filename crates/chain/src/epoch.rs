@@ -1,7 +1,8 @@
 //! Epochs, the changes that lead from one to the next, and their proofs. See `docs/design/epochs.md`.
 
 use std::collections::HashMap;
-use std::sync::{Arc, Mutex, MutexGuard, PoisonError};
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
+use std::sync::{Arc, Mutex, MutexGuard, OnceLock, PoisonError};
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use serde::{Deserialize, Serialize};
@@ -227,6 +228,8 @@ pub(crate) struct Epochs {
     money: MoneySchedule,
     /// Each vote key since the genesis's, with its first epoch and its validator. Its lock also orders the writers.
     added_keys: Mutex<AddedKeys>,
+    rival: OnceLock<EpochChangeProof>,
+    outlives_rivals: AtomicBool,
 }
 
 type AddedKeys = HashMap<VoteKey, (EpochNumber, ValidatorId)>;
@@ -251,6 +254,8 @@ impl Epochs {
             money: MoneySchedule::new(first.money.clone()),
             known: boxcar::vec![first],
             added_keys: Mutex::default(),
+            rival: OnceLock::new(),
+            outlives_rivals: false.into(),
         }
     }
 
@@ -442,5 +447,28 @@ impl Chain {
         if self.is_boundary(header) {
             self.timeline().end_epoch(header.slot);
         }
+    }
+}
+
+/// Rival changes. A reader cannot tell which of two is the true one, so once it has seen both, no proof passes.
+impl Chain {
+    /// Takes a proven change that contradicts a known one.
+    pub fn note_rival(&self, rival: &EpochChangeProof) {
+        self.epochs.rival.get_or_init(|| rival.clone());
+    }
+
+    /// The first such change.
+    pub fn rival(&self) -> Option<&EpochChangeProof> {
+        self.epochs.rival.get()
+    }
+
+    /// Lets proofs pass in spite of a rival. That is for a validator, or retired keys could stop the chain.
+    pub fn outlive_rivals(&self) {
+        self.epochs.outlives_rivals.store(true, Relaxed);
+    }
+
+    pub(crate) fn check_no_rival(&self) -> Result<(), ProofError> {
+        let rival = self.rival().filter(|_| !self.epochs.outlives_rivals.load(Relaxed));
+        rival.map_or(Ok(()), |rival| Err(ProofError::Rival(rival.change.epoch)))
     }
 }

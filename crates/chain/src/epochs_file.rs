@@ -23,6 +23,9 @@ pub enum EpochsFileError {
     /// It does not reach the trusted hash.
     #[error("the epochs file has no change with the trusted hash {0}: it is behind, or forged")]
     Untrusted(Hash),
+    /// A change is not the one that the trusted hash vouches for.
+    #[error("the change to epoch {0} in the epochs file is not valid: it does not lead to the trusted hash")]
+    RuledOut(EpochNumber),
     /// A change is not proven.
     #[error("the change to epoch {0} in the epochs file is not valid: {1}")]
     Invalid(EpochNumber, EpochError),
@@ -43,7 +46,7 @@ impl Chain {
         bytes
     }
 
-    /// Adds the epochs of a file, or none if any is bad.
+    /// Adds the epochs of a file, or none if any is bad. A rival is [noted](Self::note_rival).
     ///
     /// A `trusted` hash is some [`crate::Epoch::hash`], which the file must reach. It vouches for that change and all before it,
     /// so their signatures are not checked, and keys that had been retired by then can forge no other.
@@ -68,7 +71,11 @@ impl Chain {
         }
         // A rival comes before anything that is new.
         for epoch in trial.epochs() {
-            self.add_epoch(epoch.clone()).map_err(|error| EpochsFileError::Invalid(epoch.number, error))?;
+            let added = self.add_epoch(epoch.clone());
+            if let (Err(EpochError::Rival(_)), Some(rival)) = (&added, &epoch.proof) {
+                self.note_rival(rival);
+            }
+            added.map_err(|error| EpochsFileError::Invalid(epoch.number, error))?;
         }
         Ok(())
     }

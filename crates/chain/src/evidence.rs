@@ -61,6 +61,7 @@ impl Evidence {
 
     /// Checks the conflict and both signatures, and returns the culprit.
     pub fn verify(&self, verifier: &dyn Verifier) -> Result<ValidatorId, ProofError> {
+        verifier.chain().check_no_rival()?;
         if !self.conflicts() {
             return Err(ProofError::NoConflict);
         }

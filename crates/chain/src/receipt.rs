@@ -43,6 +43,9 @@ pub enum ProofError {
     /// A header is a suffix block's, or its height or its transfer is not of its slot's epoch.
     #[error("a header is of no block that the chain can have: the proof is forged")]
     WrongEpoch,
+    /// The reader has been shown two proven changes to this epoch, and believes no signature since.
+    #[error("{}", crate::EpochError::Rival(*.0))]
+    Rival(crate::EpochNumber),
 }
 
 /// Proves a block final.
@@ -176,8 +179,7 @@ impl Receipt {
 }
 
 impl Chain {
-    /// As [`Header::check_inclusion`], and refuses a transfer that only a later epoch could hold. Otherwise the keys of a retired
-    /// committee could put a payment of today into a block of their own time.
+    /// [`Header::check_inclusion`] and [`Self::check_could_hold`].
     pub fn check_inclusion(
         &self,
         header: &Header,
@@ -186,6 +188,12 @@ impl Chain {
         path: &[Hash],
     ) -> Result<(), ProofError> {
         header.check_inclusion(transfer, index, path)?;
+        self.check_could_hold(header, transfer)
+    }
+
+    /// Refuses a transfer that only a later epoch could hold. Otherwise the keys of a retired committee could put a payment of
+    /// today into a block of their own time.
+    pub fn check_could_hold(&self, header: &Header, transfer: &Transfer) -> Result<(), ProofError> {
         let lowest = self.first_height_for(transfer.payment.expires);
         let is_inside = self.epoch_after(header.slot).is_none_or(|next| lowest < next.first_height);
         is_inside.then_some(()).ok_or(ProofError::WrongEpoch)

@@ -47,6 +47,7 @@ impl SnapshotCertificate {
         let (chain, signers) = (verifier.chain(), &self.attested.signers);
         let slot = self.manifest.header.slot;
         let committee = chain.committee(slot);
+        chain.check_no_rival()?;
         chain.check_place(&self.manifest.header)?;
         if !committee.knows(signers) {
             return Err(chain.blame(slot, ProofError::UnknownSigner));

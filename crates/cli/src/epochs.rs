@@ -1,15 +1,18 @@
 //! Fetching the epochs file.
 
-use std::path::PathBuf;
+use std::collections::BTreeSet;
+use std::fs::File;
+use std::path::{Path, PathBuf};
+use std::sync::Arc;
 
 use anyhow::{Context, Result};
 use serde_json::{Value, json};
 use tidewater_chain::Epoch;
-use tidewater_client::Client;
+use tidewater_client::{Client, Epochs};
 
 use crate::connection::Connection;
-use crate::files;
 use crate::output::{Output, escaped};
+use crate::{files, trust};
 
 /// Fetch and check the changes of committee, list them, and save them for checking receipts offline
 ///
@@ -29,16 +32,13 @@ impl FetchEpochs {
         let Connection { genesis, trust, api } = self.connection;
         let path = self.out.unwrap_or_else(|| trust.file(&genesis));
         let known = [trust.file(&genesis), path.clone()].into_iter().filter(|it| it.exists());
-        let client = Client::with_epochs(trust.open(&genesis, known)?.into(), api.endpoints);
+        let epochs = Arc::new(trust.open(&genesis, known)?);
+        let client = Client::with_epochs(epochs.clone(), api.endpoints);
         client.sync_epochs().await?;
         // A chain that stands still has its epochs all the same.
         let (height, chain) = (client.height().await.ok(), client.chain());
 
-        let bytes = chain.epochs_file();
-        // Signatures that a trusted hash has spared us must hold for whoever gets the file.
-        chain.at_genesis().read_epochs(&bytes, None).map_err(escaped)?;
-        files::replace(&path, &bytes)
-            .with_context(|| format!("cannot write {}; name another with --out", path.display()))?;
+        save(&epochs, &path, &trust.file(&genesis))?;
 
         let present = height.map(|height| chain.epoch_at_height(height));
         let mut lines = vec!["epoch  first height  validators  hash".to_owned()];
@@ -55,6 +55,25 @@ impl FetchEpochs {
     }
 }
 
+/// Extends the file at `path`, which another run may have done meanwhile. `source` is the file of `--epochs`.
+fn save(epochs: &Epochs, path: &Path, source: &Path) -> Result<()> {
+    let cannot_write = || format!("cannot write {}; name another with --out", path.display());
+    let folder = File::open(tidewater_node::files::folder_of(path)).with_context(cannot_write)?;
+    folder.lock().with_context(cannot_write)?;
+    if path.exists() {
+        trust::read(epochs, path)?;
+    }
+    let (chain, bytes) = (epochs.chain(), epochs.chain().epochs_file());
+    // Signatures that a trusted hash or an earlier run has spared us must hold for whoever gets the file.
+    chain.at_genesis().read_epochs(&bytes, None).map_err(escaped).with_context(|| {
+        let spared =
+            BTreeSet::from_iter(trust::remembered(chain).into_iter().chain([source.into(), path.into()]));
+        let names = Vec::from_iter(spared.iter().filter(|it| it.exists()).map(|it| it.display().to_string()));
+        format!("{} is damaged. If you move it away, the epochs are fetched again", names.join(" or "))
+    })?;
+    files::replace(path, &bytes).with_context(cannot_write)
+}
+
 fn row(Epoch { number, first_height, committee, hash, .. }: &Epoch) -> String {
     format!("{number:>5}  {first_height:>12}  {:>10}  {hash}", committee.ids().count())
 }
@@ -62,4 +81,16 @@ fn row(Epoch { number, first_height, committee, hash, .. }: &Epoch) -> String {
 fn entry(Epoch { number, first_height, committee, hash, parameters, .. }: &Epoch) -> Value {
     json!({ "epoch": number, "first_height": first_height, "hash": hash, "validators": committee.ids().count(),
         "total_stake": committee.total(), "protocol": parameters.protocol, "block_transfers": parameters.block_transfers })
+}
+
+#[test]
+fn a_run_that_knows_fewer_epochs_does_not_shrink_the_file() {
+    use tidewater_chain::{Change, Parameter, testing::TestChain};
+
+    let (folder, test) = (tempfile::tempdir().unwrap(), TestChain::new(&[1]));
+    let (path, behind) = (folder.path().join("epochs.bin"), Epochs::new(test.chain.at_genesis().into()));
+    test.change(vec![Change::Set(Parameter::Protocol(2))]);
+    save(&Epochs::new(test.chain.clone()), &path, &path).unwrap();
+    save(&behind, &path, &path).unwrap();
+    assert_eq!(std::fs::read(path).unwrap(), test.chain.epochs_file());
 }

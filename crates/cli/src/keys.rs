@@ -3,7 +3,6 @@
 use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result, ensure};
-use curve25519_dalek::edwards::CompressedEdwardsY;
 use rustls_pki_types::SubjectPublicKeyInfoDer;
 use rustls_pki_types::pem::PemObject;
 use serde::{Deserialize, Serialize};
@@ -126,7 +125,8 @@ fn read_public_key(path: &Path) -> Result<Address> {
     /// How the `SubjectPublicKeyInfo` of every Ed25519 key begins (RFC 8410).
     const PREFIX: &[u8] = b"\x30\x2a\x30\x05\x06\x03\x2b\x65\x70\x03\x21\x00";
     let bytes = files::read_bytes(path)?;
-    let der = SubjectPublicKeyInfoDer::from_pem_slice(&bytes).map_or(bytes, |it| it.to_vec());
+    let text = files::decode(&*bytes).unwrap_or_default();
+    let der = SubjectPublicKeyInfoDer::from_pem_slice(text.as_bytes()).map_or(bytes, |it| it.to_vec());
     let key = der.strip_prefix(PREFIX).and_then(|key| key.try_into().ok());
     let key = key.with_context(|| format!("{} holds no Ed25519 public key in DER or PEM", path.display()))?;
     check_receiver(Address(key))
@@ -136,11 +136,8 @@ pub(crate) fn parse_receiver(text: &str) -> Result<Address> {
     check_receiver(text.parse()?)
 }
 
-/// The chain refuses an address of small order. It pays one that is no point at all, but nobody means to.
 pub(crate) fn check_receiver(address: Address) -> Result<Address> {
-    let is_point = CompressedEdwardsY(address.0).decompress().is_some();
-    ensure!(is_point, "no key has this address, so the money would be lost; ask the receiver for its own");
-    ensure!(!address.has_small_order(), "anyone can spend from this address; ask the receiver for its own");
+    address.check_receiver()?;
     Ok(address)
 }
 

@@ -13,6 +13,11 @@ use crate::output::{escaped, quote};
 /// The name of the epochs file beside a genesis.
 pub(crate) const EPOCHS_FILE: &str = "epochs.bin";
 
+/// Where this program keeps the epochs that it has seen begin.
+pub(crate) fn remembered(chain: &Chain) -> Option<PathBuf> {
+    Some(crate::checked::state_folder()?.join(format!("{}.epochs", chain.id())))
+}
+
 #[derive(clap::Args)]
 pub(crate) struct TrustedHash {
     /// The hash of a recent epoch, from someone you trust. Keys that were retired by then can forge nothing later
@@ -49,17 +54,10 @@ impl Trust {
     ) -> Result<Epochs> {
         let chain = Arc::new(files::read_chain(&genesis.path)?);
         let mut epochs = Epochs::new(chain.clone()).trusting(self.trusted.hash);
-        if let Some(folder) = crate::checked::state_folder() {
-            epochs = epochs.remembered_in(folder.join(format!("{}.epochs", chain.id()))).map_err(escaped)?;
+        if let Some(file) = remembered(&chain) {
+            epochs = epochs.remembered_in(file).map_err(escaped)?;
         }
-        for path in files {
-            let path = path.as_ref();
-            match chain.read_epochs(&files::read_bytes(path)?, epochs.unreached()) {
-                // Nothing of it is taken, and a node may have the rest.
-                Err(EpochsFileError::Untrusted(_)) => {}
-                outcome => outcome.map_err(escaped).with_context(|| path.display().to_string())?,
-            }
-        }
+        files.into_iter().try_for_each(|path| read(&epochs, path.as_ref()))?;
         Ok(epochs)
     }
 
@@ -78,5 +76,14 @@ impl Trust {
     pub(crate) fn to_paste(&self) -> String {
         let file = self.epochs.iter().map(|path| format!(" --epochs {}", quote(path)));
         file.chain(self.trusted.hash.map(|hash| format!(" --trusted-hash {hash}"))).collect()
+    }
+}
+
+/// Adds the epochs of the file at `path`.
+pub(crate) fn read(epochs: &Epochs, path: &Path) -> Result<()> {
+    match epochs.read(&files::read_bytes(path)?) {
+        // Nothing of it is taken, and a node may have the rest.
+        Err(EpochsFileError::Untrusted(_)) => Ok(()),
+        outcome => outcome.map_err(escaped).with_context(|| path.display().to_string()),
     }
 }

@@ -15,10 +15,29 @@ impl Client {
     /// must first pass a read barrier. One that is cut off cannot, so if all are, the answer is an error.
     pub async fn balance(&self, address: &Address) -> Result<Account, Error> {
         let answer = self.roster.ask(&self.timing, |validator| async {
-            self.serving(validator).await?;
-            self.balance_from(validator, address, self.barrier(validator).await?).await
+            self.balance_from(validator, address, self.present(validator).await?).await
         });
         answer.await.map_err(Error::Unanswered)
+    }
+
+    /// Like [`Self::balance`], on the word of more than half of the validators. Its height is proven to have been reached.
+    pub async fn agreed_balance(&self, address: &Address) -> Result<Account, Error> {
+        let question = |validator| async move {
+            self.pass_barrier(validator).await?;
+            Ok(self.balance_from(validator, address, 0).await?.balance)
+        };
+        let mut answer = self.roster.majority(&self.timing, question).await;
+        // A block may have changed the balance between two honest answers.
+        if answer.as_ref().is_err_and(|faults| {
+            self.roster.is_majority(faults.iter().filter(|it| it.1 == Fault::Outnumbered).count())
+        }) {
+            answer = self.roster.majority(&self.timing, question).await;
+        }
+        Ok(Account {
+            address: *address,
+            balance: answer.map_err(Error::Unanswered)?,
+            height: self.floor.get(),
+        })
     }
 
     /// Like [`Self::height`], but as up to date as [`Self::balance`]. It fails where that would give a cut-off node's old height.
@@ -30,8 +49,7 @@ impl Client {
 
     /// Raises the floor to the height of a read barrier. It takes a proof, or a liar could name a height that is yet to come.
     async fn pass_barrier(&self, validator: &Endpoint) -> Result<(), Fault> {
-        self.serving(validator).await?;
-        self.reach(validator, self.barrier(validator).await?).await.map(drop)
+        self.reach(validator, self.present(validator).await?).await.map(drop)
     }
 
     /// Like [`Self::balance`] without the barrier, so it is quicker, and works while the chain stands still. The answer is as of
@@ -86,9 +104,9 @@ impl Client {
     /// height or later. On a chain that moves it is the next one, which can take a minute, and [`crate::Timing::submit`] at most.
     pub async fn proven_balance(&self, address: &Address) -> Result<(u64, BalanceProof), Error> {
         let question = |validator| self.pass_barrier(validator);
-        let (began, wait) =
-            (Instant::now(), |passed: &[&_]| self.wait_for_more(passed.len(), passed.len(), None));
-        self.roster.survey(&self.timing, question, wait).await.map_err(Error::Unanswered)?;
+        let began = Instant::now();
+        let passed = self.roster.majority(&self.timing, question).await;
+        self.check_no_rival().and(passed.map_err(Error::Unanswered))?;
         let current = self.floor.get();
         // The floor falls if retired keys turn out to have raised it.
         let wanted = || current.min(self.floor.get()).max(self.epochs.least_height());

@@ -169,10 +169,13 @@ impl Client {
 
     /// Reads every block that could hold a transfer with one of these `expiries`, and settles all such transfers.
     async fn scan(&self, progress: &Mutex<Progress>, expiries: BTreeSet<Height>) {
-        let mut next = 1;
+        let (mut next, mut blocks) = (1, self.blocks(1));
         for expires in expiries {
-            next = next.max(self.chain().first_height_for(expires));
-            let mut blocks = self.blocks(next);
+            // One stream must bring all the blocks for an expiry, for that ties them to the last by their hashes.
+            let lowest = self.chain().first_height_for(expires);
+            if lowest > next {
+                (next, blocks) = (lowest, self.blocks(lowest));
+            }
             while next <= expires {
                 let Ok(block) = blocks.next().await else { continue };
                 let mut progress = progress.lock();

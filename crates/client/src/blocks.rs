@@ -5,7 +5,7 @@ use std::pin::pin;
 use futures_util::StreamExt;
 use futures_util::stream::{self, BoxStream};
 use tidewater_api::FinalBlock;
-use tidewater_chain::{Batch, Block, Body, FinalityProof, Height, Receipt, Verifier};
+use tidewater_chain::{Batch, Block, BlockId, Body, FinalityProof, Height, ProofError, Receipt, Verifier};
 
 use crate::failover::{RETRY_PAUSE, Roster};
 use crate::reader::within;
@@ -26,6 +26,7 @@ impl ProvenBlock {
     pub fn check(answer: FinalBlock, height: Height, verifier: &dyn Verifier) -> Result<Self, Fault> {
         let FinalBlock { proof, transfers } = answer;
         check_proof(&proof, height, verifier)?;
+        transfers.iter().flatten().try_for_each(|it| verifier.chain().check_could_hold(&proof.header, it))?;
         let chain_id = verifier.chain().id();
         let body = Body::from(&Batch::new(&chain_id, transfers.unwrap_or_default()));
         let block = Block::join(&chain_id, proof.header, body);
@@ -68,14 +69,14 @@ pub fn check_proof(proof: &FinalityProof, height: Height, verifier: &dyn Verifie
     Ok(proof.verify(verifier).map(drop)?)
 }
 
-/// Final blocks, each once and in order. When a validator dies, lies, is slow over a block or trails another, the
+/// Final blocks, each once and the child of the one before. When a validator dies, lies, is slow over a block or trails another, the
 /// stream goes on from the same height at another.
 pub struct Blocks(BoxStream<'static, Result<ProvenBlock, Error>>);
 
 impl Blocks {
     pub(crate) fn new(client: Client, from: Height) -> Self {
         let (roster, heights) = (client.roster.fork(), heights_in_turn(client.clone()));
-        let follower = Follower { client, roster, height: from.max(1), source: None, heights };
+        let follower = Follower { client, roster, height: from.max(1), parent: None, source: None, heights };
         // The stream owns the work in progress, which so outlives a cancelled call of `next`.
         Self(stream::unfold(follower, |mut it| async { Some((it.next().await, it)) }).boxed())
     }
@@ -95,6 +96,8 @@ struct Follower {
     roster: Roster,
     /// The height of the next block.
     height: Height,
+    /// The block before it, which it must name. Retired keys can certify others.
+    parent: Option<BlockId>,
     /// The open stream from the preferred validator.
     source: Option<Frames>,
     /// Pace alone cannot tell a source that holds blocks back from a chain that has no more. Another's height can.
@@ -103,10 +106,10 @@ struct Follower {
 
 impl Follower {
     async fn next(&mut self) -> Result<ProvenBlock, Error> {
-        let Self { client, roster, height, source, heights } = self;
+        let Self { client, roster, height, parent, source, heights } = self;
         let (wanted, mut ahead) = (*height, None);
         let answer = {
-            let question = |validator| block_from(client, validator, source.take(), wanted);
+            let question = |validator| block_from(client, validator, source.take(), wanted, *parent);
             let mut answer = pin!(roster.ask(&client.timing, question));
             loop {
                 tokio::select! {
@@ -131,7 +134,7 @@ impl Follower {
             Some(place) if place != roster.preferred() => roster.prefer(place),
             _ => *source = Some(frames),
         }
-        *height += 1;
+        (*height, *parent) = (wanted + 1, Some(block.block.id()));
         Ok(block)
     }
 }
@@ -142,6 +145,7 @@ async fn block_from(
     validator: &Endpoint,
     open: Option<Frames>,
     height: Height,
+    parent: Option<BlockId>,
 ) -> Result<(ProvenBlock, Frames), Fault> {
     let silence = client.timing.patience * 2;
     let mut frames = match open {
@@ -149,6 +153,9 @@ async fn block_from(
         None => within(silence, Stretches::blocks(validator, height, true)).await?,
     };
     let block = frames.next(silence).await?.ok_or(Fault::Absent)?;
+    if parent.is_some_and(|parent| parent != block.proof.header.parent) {
+        return Err(ProofError::BrokenChain.into());
+    }
     Ok((client.check_block(validator, block, height).await?, frames))
 }
 

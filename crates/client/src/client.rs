@@ -9,6 +9,7 @@ use tidewater_chain::{
 };
 use tokio::time::{Instant, timeout};
 
+use crate::cross_check::Silent;
 use crate::failover::{Heard, Roster, optional, until};
 use crate::heights::Floor;
 use crate::stretches::has_gap;
@@ -47,6 +48,7 @@ pub struct Client {
     pub(crate) epochs: Arc<Epochs>,
     /// When all validators were last asked for their epochs.
     pub(crate) surveyed_at: Arc<tokio::sync::Mutex<Option<Instant>>>,
+    pub(crate) silent: Arc<Silent>,
     pub(crate) roster: Arc<Roster>,
     /// The highest block that is proven final.
     pub(crate) floor: Arc<Floor>,
@@ -70,6 +72,7 @@ impl Client {
             roster: Arc::new(Roster::new(chain.clone(), validators)),
             floor: Floor::new(chain).into(),
             surveyed_at: Arc::default(),
+            silent: Arc::default(),
             timing,
             at_till: false,
         }
@@ -103,7 +106,7 @@ impl Client {
         let question = async |validator: &Endpoint| self.status_from(validator).await.map(drop);
         let wait = |answers: &[&()]| match answers.len() {
             count if self.roster.is_majority(count) => Some(Duration::ZERO),
-            count => (count > 0).then_some(self.timing.patience),
+            count => (count > 0).then_some(self.objection_wait()),
         };
         self.roster.survey(&self.timing, &question, wait).await.map(drop).map_err(Error::Unanswered)
     }
@@ -117,7 +120,7 @@ impl Client {
         // The holder may be a stream that nobody polls.
         let mut last = timeout(self.timing.patience * 2, self.surveyed_at.lock()).await;
         if is_due(last.as_deref().ok().copied().flatten()) {
-            let _ = timeout(self.timing.patience, Box::pin(self.sync_epochs())).await;
+            let _ = timeout(self.objection_wait(), Box::pin(self.sync_epochs())).await;
             last.iter_mut().for_each(|last| **last = Some(Instant::now()));
         }
     }
@@ -226,19 +229,22 @@ impl Client {
     /// Gets all that it takes to check a `proof` from `validator`, one of this client's: its epochs, and if it has a gap, the whole
     /// proof of that height. The caller must still see that it proves what was asked.
     ///
-    /// The others are asked too, again and again, so a liar can keep us reading headers only while no honest one answers.
+    /// It fails for a block of a replaced committee that the other validators contradict.
     pub async fn complete(&self, validator: &Endpoint, proof: &mut FinalityProof) -> Result<(), Fault> {
         self.epochs.cover(validator, proof).await?;
-        if !has_gap(proof) {
-            return Ok(());
+        if has_gap(proof) {
+            self.fill_gap(validator, proof).await?;
         }
+        self.cross_check(validator, proof).await
+    }
+
+    /// The others are asked too, again and again, so a liar can keep us reading headers only while no honest one answers.
+    async fn fill_gap(&self, validator: &Endpoint, proof: &mut FinalityProof) -> Result<(), Fault> {
         let (roster, heard, height) = (self.roster.fork_at(validator), Heard::default(), proof.header.height);
         let own = roster.preferred();
         let question = async |validator: &Endpoint| {
             let abridged = Stretches::abridged(validator, height, false).await?.proof;
-            self.epochs.cover(validator, &abridged).await?;
-            let whole = roster.stretches.fill(validator, &*self.verifier, height, abridged).await?;
-            check_proof(&whole, height, &*self.verifier).map(|()| whole)
+            self.whole_proof(validator, height, abridged).await
         };
         *proof = tokio::select! {
             biased;
@@ -246,6 +252,18 @@ impl Client {
             () = until(&heard, |heard| roster.all_in(heard)) => return Err(heard.borrow()[&own].clone()),
         };
         Ok(())
+    }
+
+    /// The checked proof of the block at `height`, from the `abridged` one of `validator` and from no other.
+    pub(crate) async fn whole_proof(
+        &self,
+        validator: &Endpoint,
+        height: Height,
+        abridged: FinalityProof,
+    ) -> Result<FinalityProof, Fault> {
+        self.epochs.cover(validator, &abridged).await?;
+        let whole = self.roster.stretches.fill(validator, &*self.verifier, height, abridged).await?;
+        check_proof(&whole, height, &*self.verifier).map(|()| whole)
     }
 
     pub(crate) async fn block_from(
@@ -273,7 +291,11 @@ impl Client {
     ) -> Result<FinalBlock, Fault> {
         let least = if height <= self.floor.get() { height } else { 0 };
         let question = |node: Endpoint| async move { Stretches::abridged(&node, height, transfers).await };
-        self.timing.persist_slowly(|| validator.find(least, question)).await
+        match self.timing.persist_slowly(|| validator.find(least, question)).await {
+            // At a URL with a wrong path, nothing is found.
+            Err(fault) if fault.is_absence() => self.status_from(validator).await.and(Err(Fault::Absent)),
+            answer => answer,
+        }
     }
 
     pub(crate) async fn check_block(

@@ -2,13 +2,14 @@
 
 use std::collections::HashMap;
 use std::path::PathBuf;
+use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
-use std::sync::{Arc, OnceLock};
 
 use parking_lot::Mutex;
 use tidewater_api::Status;
 use tidewater_chain::{
-    Chain, EpochChangeProof, EpochError, EpochNumber, FinalityProof, Hash, Height, ProofError, Slot, epoch_of,
+    Chain, EpochChangeProof, EpochError, EpochNumber, EpochsFileError, FinalityProof, Hash, Height,
+    ProofError, Slot, epoch_of,
 };
 use tokio::time::timeout;
 
@@ -29,7 +30,6 @@ pub struct Epochs {
     memory: Option<Memory>,
     /// The first height of the latest epoch that is known to have begun.
     begun_at: AtomicU64,
-    rival: OnceLock<EpochChangeProof>,
     /// Each node is asked by one caller at a time, and none waits for another node.
     turns: Mutex<HashMap<Arc<Location>, Arc<tokio::sync::Mutex<()>>>>,
 }
@@ -37,8 +37,8 @@ pub struct Epochs {
 impl Epochs {
     /// Goes on from what `chain` knows.
     pub fn new(chain: Arc<Chain>) -> Self {
-        let (begun_at, rival, turns) = Default::default();
-        Self { chain, trusted: None, memory: None, begun_at, rival, turns }
+        let (begun_at, turns) = Default::default();
+        Self { chain, trusted: None, memory: None, begun_at, turns }
     }
 
     /// Takes only changes that lead to the epoch with this `hash`, which must have begun. Keys that were retired by then can
@@ -58,6 +58,25 @@ impl Epochs {
         Ok(Self { memory: Some(memory), ..self })
     }
 
+    /// Adds the epochs of a `file`, or none. It must reach the trusted hash, and a rival in it counts as one from a node does.
+    pub fn read(&self, file: &[u8]) -> Result<(), EpochsFileError> {
+        if let Some(trusted) = self.trusted_epoch() {
+            let vouched_for = self.chain.epochs().skip(1).take(trusted as usize);
+            for (known, proof) in vouched_for.zip(self.chain.parse_epochs(file)?) {
+                if known.hash != proof.change.hash(&self.chain.id()) {
+                    return Err(EpochsFileError::RuledOut(known.number));
+                }
+            }
+        }
+        self.chain.read_epochs(file, self.unreached()).inspect_err(|_| self.keep_rival())
+    }
+
+    fn keep_rival(&self) {
+        if let Some((memory, rival)) = self.memory.as_ref().zip(self.rival()) {
+            memory.keep_rival(&self.chain, rival);
+        }
+    }
+
     /// The chain that it extends.
     pub fn chain(&self) -> &Arc<Chain> {
         &self.chain
@@ -70,7 +89,7 @@ impl Epochs {
 
     /// A proven change that contradicts a known one, if any has been seen.
     pub fn rival(&self) -> Option<&EpochChangeProof> {
-        self.rival.get()
+        self.chain.rival()
     }
 
     /// Nothing below this height is current, and retired keys may have forged it.
@@ -197,8 +216,8 @@ impl Epochs {
             Ok(_) => Ok(()),
             Err(EpochError::Rival(_)) if self.trusted_epoch() >= Some(number) => Err(Fault::Untrusted),
             Err(EpochError::Rival(_)) => {
-                self.memory.iter().for_each(|memory| memory.keep_rival(chain, &proof));
-                let _ = self.rival.set(proof);
+                chain.note_rival(&proof);
+                self.keep_rival();
                 Err(Fault::Rival(number))
             }
             Err(error) => Err(Fault::of_change(error)),

@@ -5,7 +5,9 @@ use std::time::Duration;
 
 use hyper::StatusCode;
 use tidewater_api::{Code, Problem};
-use tidewater_chain::{EpochError, EpochNumber, Hash, Height, ProofError, ProposalError, TransferId};
+use tidewater_chain::{
+    EpochError, EpochNumber, Hash, Height, ProofError, ProposalError, TransferId, UnsafeReceiver,
+};
 
 /// Why one validator gave no answer that can be used.
 ///
@@ -63,12 +65,18 @@ pub enum Fault {
     /// Some node has proven a change to this epoch that contradicts the known one. Nothing is believed from then on.
     #[error("cannot be believed, for {}", EpochError::Rival(*.0))]
     Rival(EpochNumber),
+    /// Its block is certified by a committee that has been replaced, and so is another at that height.
+    #[error("has a block that other nodes contradict: keys of a retired committee have leaked")]
+    Contradicted,
+    /// Its answer has no proof, and too few of the nodes give the same.
+    #[error("answered, but more than half of the nodes must agree")]
+    Outnumbered,
     /// The chain has moved on to a protocol that this build lacks.
     #[error("proves that the chain has moved on to protocol version {0}; upgrade this program")]
     NewProtocol(u16),
     /// Its proof fails.
     #[error("sent a false proof: {0}")]
-    Forged(#[from] ProofError),
+    Forged(#[source] ProofError),
     /// It answered another question, or said what cannot be true.
     #[error("sent a wrong answer: {0}")]
     Wrong(&'static str),
@@ -95,7 +103,7 @@ impl Fault {
     /// Says no more than the kind, for a proposal's errors quote its names.
     pub(crate) fn of_change(error: EpochError) -> Self {
         match error {
-            EpochError::Proof(error) => Self::Forged(error),
+            EpochError::Proof(error) => error.into(),
             EpochError::Proposal(ProposalError::NewProtocol(version)) => Self::NewProtocol(version),
             _ => Self::Wrong("an epoch change is not valid"),
         }
@@ -137,6 +145,12 @@ impl Fault {
     }
 }
 
+impl From<ProofError> for Fault {
+    fn from(error: ProofError) -> Self {
+        if let ProofError::Rival(epoch) = error { Self::Rival(epoch) } else { Self::Forged(error) }
+    }
+}
+
 impl From<Problem> for Fault {
     fn from(Problem { code, retry_after_ms, first_height, .. }: Problem) -> Self {
         if let (Code::NotFound, Some(height)) = (code, first_height) {
@@ -153,7 +167,7 @@ pub enum Error {
     #[error("no validator gave an answer:{}", list(.0))]
     Unanswered(Vec<(String, Fault)>),
     /// This chain would never take the transfer: its signature is wrong or another chain's, its amount is zero, or anyone
-    /// could spend from its receiver's address. This call did not send it.
+    /// or nobody could spend from its receiver's address. This call did not send it.
     #[error("{0}")]
     Invalid(Problem),
     /// It is proven that the transfer never took effect and never will. It is safe to sign another.
@@ -171,6 +185,18 @@ pub enum Error {
         /// What the validators last said.
         faults: Vec<(String, Fault)>,
     },
+}
+
+impl From<UnsafeReceiver> for Error {
+    fn from(error: UnsafeReceiver) -> Self {
+        Self::Invalid(match error {
+            UnsafeReceiver::SmallOrder => Code::UnsafeReceiver.into(),
+            UnsafeReceiver::NoKey => Problem {
+                title: "Nobody could spend from the receiver's address".into(),
+                ..Problem::new(Code::UnsafeReceiver, error.to_string())
+            },
+        })
+    }
 }
 
 impl Error {

@@ -1,7 +1,8 @@
 //! Proving that a transfer is in none of the blocks that could hold it.
 
 use parking_lot::Mutex;
-use tidewater_chain::{BlockId, Header, Height, Receipt, Transfer, TransferId};
+use tidewater_api::Code;
+use tidewater_chain::{BlockId, Header, Height, ProofError, Receipt, Transfer, TransferId};
 
 use crate::failover::{Faults, Heard};
 use crate::{Client, Endpoint, Error, Fault, Stretches};
@@ -73,11 +74,17 @@ impl Client {
         let name = |fault: Fault| if fault.is_absence() { Fault::CATCHING_UP } else { fault };
         let open = || async move { validator.excerpts(id, *expires, height).await.map_err(name) };
         let mut excerpts = self.timing.persist_slowly(open).await?;
+        // To end early is no lie: a node that is cut off cannot rebuild the blocks that it has dropped.
+        let unavailable = Fault::Refused { code: Code::Unavailable, retry_after: None };
         while height >= lowest {
-            let excerpt = excerpts.next().await?.ok_or(Fault::Wrong("it leaves out a block"))?;
+            let excerpt = excerpts.next().await?.ok_or(unavailable.clone())?;
             // A fingerprint is half an id, and a sender can make two that share one. The block has the last word.
             if excerpt.lists(&self.chain().id(), block, id)? {
                 let whole = self.block_from(validator, height).await?;
+                // Its certificates do not show that it is the block of the walk, for retired keys can sign another.
+                if whole.block().id() != block {
+                    return Err(ProofError::BrokenChain.into());
+                }
                 if let Some(index) = whole.block().body().ids().iter().position(|held| held == id) {
                     return Ok(whole.receipt(index));
                 }

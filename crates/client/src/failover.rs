@@ -231,6 +231,31 @@ impl Roster {
         }
     }
 
+    /// Puts `question` to all at once, and returns the answer that more than half of them give.
+    pub(crate) async fn majority<'a, T: PartialEq, F: Future<Output = Result<T, Fault>>>(
+        &'a self,
+        timing: &Timing,
+        question: impl Fn(&'a Endpoint) -> F,
+    ) -> Result<T, Faults> {
+        let ask = |(place, _)| self.ask_after(None, place, timing, &question);
+        let mut asked = FuturesUnordered::from_iter(self.in_turn().map(ask));
+        let (mut answers, mut faults) = (Vec::new(), Faults::new());
+        while let Some((place, answer)) = asked.next().await {
+            let fault = match answer {
+                Ok(answer) if self.is_majority(1 + answers.iter().filter(|it| **it == answer).count()) => {
+                    return Ok(answer);
+                }
+                Ok(answer) => {
+                    answers.push(answer);
+                    Fault::Outnumbered
+                }
+                Err(fault) => fault,
+            };
+            faults.push((self.endpoints[place].to_string(), fault));
+        }
+        Err(faults)
+    }
+
     /// Gives `work` another `limit` for as long as proofs come.
     async fn within<T>(
         &self,
@@ -277,7 +302,7 @@ fn pause_after(fault: &Fault) -> Duration {
 pub(crate) fn optional<T>(answer: Result<T, Faults>) -> Result<Option<T>, Error> {
     match answer {
         Ok(answer) => Ok(Some(answer)),
-        Err(faults) if faults.iter().any(|(_, fault)| fault.is_absence()) => Ok(None),
+        Err(faults) if faults.iter().any(|(_, fault)| *fault == Fault::Absent) => Ok(None),
         Err(faults) => Err(Error::Unanswered(faults)),
     }
 }

@@ -51,13 +51,14 @@ impl Client {
     /// It asks every validator, and takes the best of a majority that show their heights to be current. While the chain moves
     /// and this machine's clock is right, the slow are given [`Timing::patience`]. Otherwise they are given up to [`Timing::request`].
     pub async fn height(&self) -> Result<Height, Error> {
-        self.likely_height().await.map(|_| self.floor.get())
+        self.likely_height(false).await.map(|_| self.floor.get())
     }
 
     /// Raises the floor as [`Self::height`] says, and adds the blocks that have likely come while slow validators were awaited.
-    pub(crate) async fn likely_height(&self) -> Result<Height, Error> {
+    /// One who `needs_current` also gets the pending changes, and an error if no validator is current.
+    pub(crate) async fn likely_height(&self, needs_current: bool) -> Result<Height, Error> {
         let health = Mutex::new(Vec::new());
-        let question = |validator| self.tip_from(validator, &health);
+        let question = |validator| self.tip_from(validator, &health, needs_current);
         let wait = |tips: &[&Tip]| match tips {
             _ if self.roster.is_majority(tips.len()) => Some(Duration::ZERO),
             _ if tips.iter().any(|it| it.dated_age.is_some()) => Some(self.timing.patience),
@@ -65,7 +66,9 @@ impl Client {
             _ => (self.at_till && !tips.is_empty()).then_some(self.timing.till_wait()),
         };
         let mut tips = match self.roster.survey(&self.timing, question, wait).await {
-            Err(faults) if health.lock().is_empty() => return Err(Error::Unanswered(faults)),
+            Err(faults) if needs_current || health.lock().is_empty() => {
+                return Err(Error::Unanswered(faults));
+            }
             // In a stall none may be current. At worst, an old height makes a transfer that is proven to have expired.
             tips => tips.unwrap_or_default(),
         };
@@ -74,7 +77,9 @@ impl Client {
         if forged > 0 && tips.is_empty() {
             return Err(self.fail_all(&ProofError::WrongEpoch.into()));
         }
-        self.surveyed_at.try_lock().into_iter().for_each(|mut last| *last = Some(Instant::now().into()));
+        if self.at_till || self.roster.is_majority(tips.len()) {
+            self.surveyed_at.try_lock().into_iter().for_each(|mut last| *last = Some(Instant::now().into()));
+        }
         self.roster.prefer_healthy(&health.lock());
         let age = |tip: &Tip| match tip.dated_age {
             // Without a majority this may be a liar's, and as old as it could be.
@@ -90,6 +95,7 @@ impl Client {
         &self,
         validator: &'a Endpoint,
         health: &Mutex<Vec<(&'a Endpoint, bool)>>,
+        needs_epochs: bool,
     ) -> Result<Tip, Fault> {
         let status = self.serving(validator).await?;
         let mut header = self.reach(validator, status.height).await?;
@@ -105,6 +111,9 @@ impl Client {
             let barrier = self.barrier(validator).await?;
             if barrier > header.height {
                 header = self.reach(validator, barrier).await?;
+            }
+            if needs_epochs {
+                self.renew_status(validator, &status, barrier).await?;
             }
         }
         Ok(Tip {
@@ -130,6 +139,23 @@ impl Client {
         }
     }
 
+    /// The [barrier](Self::barrier) of a validator of this chain, once the changes that are pending there are known.
+    pub(crate) async fn present(&self, validator: &Endpoint) -> Result<Height, Fault> {
+        let (status, barrier) = (self.serving(validator).await?, self.barrier(validator).await?);
+        self.renew_status(validator, &status, barrier).await.map(|()| barrier)
+    }
+
+    /// Only a status tells of a pending change, and one that is far below `height` may be from a stale node behind the same URL.
+    /// A change that was announced within the last replay window is beyond the reach of any transfer.
+    async fn renew_status(&self, validator: &Endpoint, status: &Status, height: Height) -> Result<(), Fault> {
+        let wanted = height.saturating_sub(self.chain().replay_window());
+        let again = || async {
+            let height = self.status_from(validator).await?.height;
+            if height < wanted { Err(Fault::Behind { height, wanted }) } else { Ok(()) }
+        };
+        if status.height < wanted { self.timing.persist(again).await } else { Ok(()) }
+    }
+
     /// The status of a validator that claims to be on this chain and to answer for it.
     pub(crate) async fn serving(&self, validator: &Endpoint) -> Result<Status, Fault> {
         let question = || async {
@@ -140,7 +166,9 @@ impl Client {
 
     /// The status of a validator that claims to be on this chain, once the epochs that it tells of are known.
     pub(crate) async fn status_from(&self, validator: &Endpoint) -> Result<Status, Fault> {
-        let status = validator.status().await?;
+        let no_api = || Fault::malformed("there is no /v1/status under this URL's path");
+        let status =
+            validator.status().await.map_err(|fault| if fault.is_absence() { no_api() } else { fault })?;
         if status.chain_id != self.chain().id() {
             return Err(Fault::OtherChain(status.chain_id));
         }

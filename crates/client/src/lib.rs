@@ -41,6 +41,7 @@ mod balances;
 mod batch;
 mod blocks;
 mod client;
+mod cross_check;
 mod endpoint;
 mod epochs;
 mod error;

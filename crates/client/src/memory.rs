@@ -18,6 +18,9 @@ pub enum MemoryError {
     /// An earlier reader was shown two proven changes to this epoch, and kept the second in this file.
     #[error("{rival}. Once that hash has been accepted, move {path} away", path = .0.display(), rival = EpochError::Rival(*.1))]
     Rival(PathBuf, EpochNumber),
+    /// The same, but the second could not be written to this file, or cannot be read.
+    #[error("an earlier run was shown two proven changes to one epoch. Ask whoever gave you the genesis for a trusted hash, and then move {path} away", path = .0.display())]
+    LostRival(PathBuf),
 }
 
 #[derive(Debug)]
@@ -42,8 +45,11 @@ impl Memory {
         trusted: EpochNumber,
     ) -> Result<(), MemoryError> {
         let path = self.0.with_added_extension("rival");
-        let number = fs::read(&path).map_or(0, |file| changes_in(chain, &file));
-        if number > trusted { Err(MemoryError::Rival(path, number)) } else { Ok(()) }
+        match fs::read(&path).map_or(0, |file| changes_in(chain, &file)) {
+            0 if path.exists() => Err(MemoryError::LostRival(path)),
+            number if number > trusted => Err(MemoryError::Rival(path, number)),
+            _ => Ok(()),
+        }
     }
 
     /// Writes the epochs up to `last`, unless another process has written as many. A payment must not fail for a full disk, so
@@ -61,6 +67,8 @@ impl Memory {
         for (extension, file) in [("known", chain.epochs_file()), ("rival", theirs)] {
             let _ = replace(&self.0.with_added_extension(extension), &file, |_| stays);
         }
+        // If that has failed, an empty file stops the next reader too. It takes no room, and no lock.
+        let _ = File::create_new(self.0.with_added_extension("rival"));
     }
 }
 

@@ -12,6 +12,7 @@ pub fn parse_reference(text: &str) -> Result<Reference, BadReference> {
     let mut reference = Reference([0; 16]);
     match reference.0.get_mut(..text.len()) {
         Some(start) if is_printable(text) => start.copy_from_slice(text.as_bytes()),
+        _ if text.contains(['x', 'X']) => return Err(BadReference),
         _ => return text.replace('-', "").parse().map_err(|_| BadReference),
     }
     Ok(reference)

@@ -38,8 +38,9 @@ pub fn message_to_sign(chain_id: &Hash, payment: &Payment) -> Vec<u8> {
     Domain::Transfer.message(chain_id, payment)
 }
 
-/// Joins `payment` and the signature of its [message](message_to_sign), if that is right.
+/// Joins `payment` and the signature of its [message](message_to_sign), if that is right and the receiver is safe.
 pub fn attach(chain: &Chain, payment: Payment, signature: Signature) -> Result<Transfer, SignerError> {
+    payment.receiver.check_receiver().map_err(Error::from)?;
     let transfer = Transfer { payment, signature };
     chain.check_all_transfers(&[transfer]).then_some(transfer).ok_or(SignerError::WrongSignature)
 }

@@ -45,7 +45,7 @@ impl Client {
         amount: u64,
         reference: Reference,
     ) -> Result<Payment, Error> {
-        check_receiver(&receiver)?;
+        receiver.check_receiver()?;
         Ok(Payment { sender, receiver, amount, reference, expires: self.expiry().await? })
     }
 
@@ -53,15 +53,17 @@ impl Client {
     pub async fn expiry(&self) -> Result<Height, Error> {
         let validity =
             if self.at_till { self.blocks_in(TILL_VALIDITY).max(LEAST_TILL_BLOCKS) } else { VALIDITY_BLOCKS };
-        let wanted = self.likely_height().await? + validity;
+        let wanted = self.likely_height(false).await? + validity;
         Ok(wanted.min(self.floor.get() + self.chain().replay_window() * 3 / 4))
     }
 
     /// The most that a transfer which is signed now costs its sender, besides the amount. The issuer pays nothing.
     ///
     /// It follows from the proven epochs. If the validators that answer hide a change, it can be higher, but never above `max_fee`.
+    /// It fails if none of them is current.
     pub async fn fee(&self) -> Result<u64, Error> {
-        let next = self.height().await? + 1;
+        self.likely_height(true).await?;
+        let next = self.floor.get() + 1;
         let fee_at = |height| self.chain().money_at(height).fee;
         Ok(fee_at(next).max(fee_at(next + self.chain().replay_window())))
     }
@@ -75,7 +77,7 @@ impl Client {
         let check = |(Transfer { payment, .. }, is_signed): (&Transfer, bool)| match payment.amount {
             0 => Err(Error::Invalid(Code::ZeroAmount.into())),
             _ if !is_signed => Err(Error::Invalid(Code::BadSignature.into())),
-            _ => check_receiver(&payment.receiver),
+            _ => Ok(payment.receiver.check_receiver()?),
         };
         transfers.iter().zip(self.verifier.check_transfers(transfers)).map(check).collect()
     }
@@ -133,10 +135,6 @@ impl Client {
         }
         Err(Error::Undecided { id, faults: self.roster.faults(&heard) })
     }
-}
-
-fn check_receiver(receiver: &Address) -> Result<(), Error> {
-    if receiver.has_small_order() { Err(Error::Invalid(Code::UnsafeReceiver.into())) } else { Ok(()) }
 }
 
 fn codes(heard: &BTreeMap<usize, Fault>) -> impl Iterator<Item = Code> {

@@ -7,6 +7,7 @@ use std::time::Duration;
 use bytes::Bytes;
 use http_body_util::combinators::BoxBody;
 use hyper::body::Incoming;
+use hyper::header::{HeaderValue, USER_AGENT};
 use hyper::{Request, Response};
 use hyper_rustls::HttpsConnector;
 use hyper_util::client::legacy::Client;
@@ -57,6 +58,10 @@ impl Pool {
 
     /// A connection that brings a server's error is not used again, for a new one may lead to another node.
     pub(crate) async fn send(&self, mut request: Request<Outgoing>) -> Result<Response<Incoming>, Fault> {
+        // Common firewall rules refuse a request that has none.
+        request
+            .headers_mut()
+            .insert(USER_AGENT, HeaderValue::from_static(concat!("tidewater/", env!("CARGO_PKG_VERSION"))));
         let connection = capture_connection(&mut request);
         let response = self.http.request(request).await.map_err(Fault::unreachable)?;
         let is_answer = !response.status().is_server_error();

@@ -187,7 +187,7 @@ async fn no_doctored_excerpt_makes_a_paid_transfer_expire() {
         assert!(matches!(hasty(alone).at_till().submit(&paid(1, 0)).await, Err(Error::Undecided { .. })));
     }
     let silent = Conduct { stream_length: 0, ..Conduct::default() };
-    assert!(matches!(only_fault(client(&[silent]).await.audit(&paid(1, 0)).await), Fault::Wrong(_)));
+    assert_eq!(only_fault(client(&[silent]).await.audit(&paid(1, 0)).await).code(), Some(Code::Unavailable));
 }
 
 #[tokio::test]

@@ -19,6 +19,7 @@ pub(crate) struct Sources(Client);
 
 impl Sources {
     pub(crate) fn new(chain: &Arc<Chain>, config: &Config) -> Result<Self> {
+        chain.outlive_rivals();
         Ok(Self(Client::new(chain.clone(), config.endpoints()?)))
     }
 

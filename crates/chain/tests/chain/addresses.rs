@@ -102,3 +102,9 @@ proptest! {
         prop_assert_eq!(typed.parse::<Address>().is_ok(), typed == text);
     }
 }
+
+/// Some of the addresses that are no point of the curve.
+pub(crate) fn of_no_key() -> Vec<Address> {
+    let all = (0..=u8::MAX).map(|byte| Address([byte; 32]));
+    all.filter(|it| CompressedEdwardsY(it.0).decompress().is_none()).take(3).collect()
+}

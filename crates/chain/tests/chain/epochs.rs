@@ -496,3 +496,24 @@ fn evidence_convicts_only_keys_that_were_in_the_committee_of_its_slot() {
     assert_eq!([verdict(1, 1, 5), verdict(11, 11, EPOCH + 5)], [Some(1), Some(11)]);
     assert_eq!([verdict(1, 1, EPOCH + 5), verdict(1, 11, EPOCH + 5), verdict(1, 11, 5)], [None; 3]);
 }
+
+/// Receipts of the founders' last block, which holds only that transfer, for one who knows two epochs.
+pub(crate) fn receipt_cases() -> Vec<crate::fixture::Case<Receipt, ()>> {
+    let receipt = |expires| {
+        let (id, transfer) = (TEST.chain.id(), TEST.transfer(0, 1, 5, 0, expires));
+        let body = (&Batch::new(&id, vec![transfer])).into();
+        let block = Block::seal(&id, 2_000, &header(1_999, ENDS[0] - 1), 1, body);
+        Receipt { transfer, index: 0, path: Vec::new(), block: certified(&TEST, *block.header(), &[]) }
+    };
+    let last = ENDS[0] + TEST.chain.replay_window() - 1;
+    vec![
+        ("the latest transfer that its epoch could hold", receipt(last), Ok(())),
+        ("a transfer that only a later epoch could hold", receipt(last + 1), Err(ProofError::WrongEpoch)),
+    ]
+}
+
+/// A sound epochs file whose one change is not the first of the three.
+pub(crate) fn rival_file() -> Vec<u8> {
+    let rival = change_cases().into_iter().find(|case| case.2 == Err(EpochError::Rival(1))).unwrap();
+    TEST.chain.epochs_file_of([&rival.1.1])
+}

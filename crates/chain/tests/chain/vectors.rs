@@ -61,6 +61,26 @@ fn addresses() -> Value {
     })
 }
 
+fn unsafe_transfers() -> Value {
+    list(addresses::of_no_key().into_iter().chain(addresses::of_small_order().pop_first()), |receiver| {
+        let payment = Payment { receiver, ..TEST.transfer(0, 1, 5, 0, 150).payment };
+        json!(testing::account_key(0).sign(&chain().id(), payment))
+    })
+}
+
+fn references() -> Value {
+    let digits = "ab".repeat(16);
+    let texts = ["INV-7", "0123456789abcdef", "Löhne \"März\"", "वेतन", "\u{903}1", "a'\u{301}"];
+    let spelled = [digits.to_uppercase(), "abababab-abab-abab-abab-abababababab".into()];
+    let refused =
+        ["", " a", "a ", "a\0", "a\n", "a\u{a0}b", "\u{202e}a", "\u{301}a", "\u{ff9e}b", "a\u{200d}b"];
+    let long = [format!("0x{digits}"), "seventeen letters".into(), "é".repeat(9)];
+    let cases = (texts.into_iter().map(|it| (it.to_owned(), Some(format!("{:0<32}", hex(it))))))
+        .chain(spelled.map(|it| (it, Some(digits.clone()))))
+        .chain(refused.map(str::to_owned).into_iter().chain(long).map(|it| (it, None)));
+    list(cases, |(text, reference)| json!({ "text": text, "reference": reference }))
+}
+
 fn transfers() -> Value {
     list(encodings::signature_cases(), |(name, transfer, valid)| {
         json!({
@@ -128,6 +148,8 @@ fn vectors() -> Vec<(&'static str, Value)> {
         ("keys", keys()),
         ("addresses", addresses()),
         ("small_order", list(addresses::of_small_order(), |address| json!(hex(address.0)))),
+        ("unsafe_transfers", unsafe_transfers()),
+        ("references", references()),
         ("genesis", json!(genesis)),
         ("genesis_bytes", json!(bytes(genesis))),
         ("chain_id", json!(chain().id())),
@@ -192,6 +214,8 @@ fn vectors() -> Vec<(&'static str, Value)> {
                 judged(name, json!({ "file": hex(file), "trusted": trusted }), verdict)
             }),
         ),
+        ("rival_epochs_file", json!(hex(epochs::rival_file()))),
+        ("epoch_receipts", table(epochs::receipt_cases(), plain, plain)),
         (
             "epoch_proofs",
             table(epochs::proof_cases(), |(known, proof)| json!({ "known": known, "proof": proof }), plain),

@@ -4,7 +4,7 @@ use anyhow::{Context, Result, ensure};
 use serde_json::json;
 use tidewater_api::{FinalBlock, Position};
 use tidewater_chain::{Address, BalanceProof, Chain, FinalityProof, Header, Receipt, Slot, SlotOutcome};
-use tidewater_client::ProvenBlock;
+use tidewater_client::{Fault, ProvenBlock};
 
 use super::{Verdict, check_receipt, describe};
 use crate::dates;
@@ -39,8 +39,10 @@ pub(super) fn check_balances(
 pub(super) fn check_block(chain: &Chain, block: &FinalBlock) -> Result<Verdict> {
     let (id, Header { height, slot, transfers, .. }) = (block.proof.verify(chain)?, block.proof.header);
     if block.transfers.is_some() {
-        let whole = ProvenBlock::check(block.clone(), height, chain);
-        ensure!(whole.is_ok(), "its `transfers` are not those of the block");
+        match ProvenBlock::check(block.clone(), height, chain) {
+            Err(Fault::Forged(error)) => return Err(error.into()),
+            whole => ensure!(whole.is_ok(), "its `transfers` are not those of the block"),
+        }
     }
     let listed = if block.transfers.is_some() { "all listed in the file" } else { "not listed in the file" };
     Ok((

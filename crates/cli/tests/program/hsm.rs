@@ -76,3 +76,16 @@ async fn a_key_in_a_hardware_module_pays() {
     client.submit(&second).await.unwrap();
     assert_eq!(client.balance(&treasury).await.unwrap().balance, 4000);
 }
+
+#[test]
+fn a_public_key_in_pem_is_read_as_windows_saves_it() {
+    let folder = Folder::new();
+    let pem = "-----BEGIN PUBLIC KEY-----\r\nMCowBQYDK2VwAyEAGb9ECWmEzf6FQbrBZ9w7lshQhqowtrbLDFw4rXAxZuE=\r\n-----END PUBLIC KEY-----\r\n";
+    let marked = format!("\u{feff}{pem}");
+    let wide = Vec::from_iter(marked.encode_utf16().flat_map(u16::to_le_bytes));
+    let [plain, rest @ ..] = [pem.as_bytes(), marked.as_bytes(), &wide].map(|bytes| {
+        fs::write(folder.path("key.pem"), bytes).unwrap();
+        folder.ok("address --public-key key.pem")
+    });
+    assert_eq!(rest, [plain.clone(), plain]);
+}

@@ -44,3 +44,16 @@ fn money_is_minted_paid_with_a_fee_and_burned_and_the_statements_add_up() {
     assert_eq!(status["money"]["supply"], (2_000_000_000 + 2050 - 1934).to_string());
     assert_eq!(status["busiest_senders"][0]["address"], shop);
 }
+
+/// The ledger charges it the fee, and credits that to it at the block's end.
+#[test]
+#[should_panic(expected = "it is not empty")]
+fn a_transfer_of_everything_empties_the_fee_account() {
+    let (folder, port) = (Folder::new(), free_ports(2));
+    let [till, shop] = ["till", "shop"].map(|name| folder.account(name));
+    let (_devnet, _) = folder.devnet_with(1, port, &format!("--fee 3 --max-fee 3 --fee-account {till}"));
+    let api = format!("--api 127.0.0.1:{port}");
+    folder.ok(&format!("transfer --key alice.key --to {till} --amount 5000 {api}"));
+    folder.ok(&format!("transfer --key till.key --to {shop} --all {api}"));
+    assert_eq!(folder.json(&format!("balance {till} {api}"))["balance"], "0", "it is not empty");
+}

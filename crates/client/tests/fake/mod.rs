@@ -155,6 +155,11 @@ pub(crate) async fn behind_a_cache() -> Client {
     client_of(vec![serve(Router::new().fallback(pass_on)).await])
 }
 
+/// A client whose one URL ends in `path`.
+pub(crate) async fn at_path(path: &str) -> Client {
+    client_of(vec![format!("{}{path}", serve(Conduct::default().router()).await).parse().unwrap()])
+}
+
 fn client_of(endpoints: Vec<Endpoint>) -> Client {
     let limit = Duration::from_secs(60);
     let timing = Timing { patience: Duration::from_secs(1), request: limit, submit: limit };
@@ -185,6 +190,7 @@ impl Conduct {
             .route("/v1/accounts/{address}/transfers", get(statement))
             .route("/v1/accounts/{address}/transfers/stream", get(statements))
             .route("/v1/evidence", get(evidence))
+            .fallback(async || refuse(Code::NotFound))
             .layer(Extension(Stretch::default()))
             .layer(from_fn_with_state(self, admit))
             .with_state(self)
@@ -217,6 +223,8 @@ async fn admit(
 ) -> Response {
     if conduct.paused {
         std::future::pending().await
+    } else if !request.headers().contains_key("user-agent") {
+        StatusCode::FORBIDDEN.into_response()
     } else if conduct.dead {
         StatusCode::BAD_GATEWAY.into_response()
     } else if query.get("min_height").is_some_and(|it| it.parse::<Height>().unwrap() > conduct.tip) {

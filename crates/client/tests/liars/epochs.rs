@@ -2,13 +2,15 @@
 
 use std::sync::Arc;
 
-use tidewater_api::{Included, Inclusion, Position, WatchPage, Watchlist};
+use tidewater_api::{FinalBlock, Included, Inclusion, Position, WatchPage, Watchlist};
 use tidewater_chain::testing::TestChain;
 use tidewater_chain::{
     Batch, Block, Change, Claim, Finality, FinalityProof, Header, Parameter, ProofError, Receipt,
     SLOTS_PER_EPOCH, Transfer,
 };
-use tidewater_client::{CachingVerifier, Fault, Receipts, check_watch_page};
+use tidewater_client::{CachingVerifier, Error, Fault, Receipts, check_watch_page};
+
+use crate::fake::{CHAIN, Conduct, client, paid, receipt_of};
 
 /// Removes a founder, and returns the first height of the new epoch.
 fn retire(test: &TestChain) -> u64 {
@@ -67,4 +69,29 @@ fn a_certificate_that_passed_before_its_epoch_was_known_is_checked_again() {
     retire(&test);
     assert_eq!(forged.verify(&*test.chain), Err(ProofError::BadSignature));
     assert_eq!(forged.verify(&verifier), Err(ProofError::BadSignature));
+}
+
+/// A well-certified empty block in place of the third, as its epoch's retired keys could sign.
+fn empty_third(block: &mut FinalBlock) {
+    if block.proof.header.height == 3 {
+        let parent = receipt_of(&paid(2, 0)).unwrap().block.header;
+        block.proof.header = *Block::seal(&CHAIN.chain.id(), 6, &parent, 1, Default::default()).header();
+        block.transfers = Some(Vec::new());
+        crate::certify(&mut block.proof, &CHAIN, &[0, 1, 2, 3]);
+    }
+}
+
+#[tokio::test]
+async fn a_certified_block_that_is_no_ancestor_of_the_last_proves_no_expiry() {
+    let client = client(&[Conduct { block: empty_third, ..Conduct::default() }]).await;
+    let outcome = client.audit(&paid(3, 1)).await;
+    assert!(matches!(outcome, Err(Error::Unanswered(_))), "{outcome:?}");
+}
+
+/// A large batch proves its expiries from such a stream.
+#[tokio::test]
+async fn a_stream_of_blocks_does_not_pass_from_a_forged_block_to_a_true_one() {
+    let mut blocks = client(&[Conduct { block: empty_third, ..Conduct::default() }]).await.blocks(3);
+    blocks.next().await.unwrap();
+    blocks.next().await.unwrap_err();
 }

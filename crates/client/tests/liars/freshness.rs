@@ -184,3 +184,28 @@ async fn a_till_with_a_wrong_clock_does_not_wait_out_silent_nodes() {
     let signed = till.sign(&account_key(0), shop(), 1, Reference([0; 16])).await.unwrap();
     assert!((35..90).contains(&(signed.payment.expires - HEIGHT - 12)), "{signed:?}");
 }
+
+#[tokio::test]
+async fn one_node_of_three_cannot_make_an_old_snapshot_the_current_one() {
+    let liar = Conduct { tip: 1, ..Conduct::default() };
+    for other in [Conduct { dead: true, ..liar }, Conduct { snapshot: || HEIGHT, ..cut_off() }] {
+        let answer = client(&[other, other, liar]).await.proven_balance(&shop()).await;
+        assert!(matches!(answer, Err(Error::Unanswered(_))), "{answer:?}");
+    }
+}
+
+#[tokio::test]
+async fn a_url_with_a_wrong_path_cannot_say_that_something_does_not_exist() {
+    let client = crate::fake::at_path("/v1").await;
+    assert!(client.receipt(&paid(4, 1).id(&CHAIN.chain.id()), None).await.is_err());
+    assert!(client.block(4).await.is_err() && client.proof(4).await.is_err());
+    assert!(client.slot(8).await.is_err());
+}
+
+#[tokio::test]
+async fn an_agreed_balance_is_not_the_word_of_the_first_node() {
+    let (liar, honest) = (Conduct { height: |_| 1, ..Conduct::default() }, Conduct::default());
+    let account = client(&[liar, honest, honest]).await.agreed_balance(&shop()).await.unwrap();
+    assert_eq!((account.balance, account.height), ((1..=HEIGHT).sum(), HEIGHT));
+    assert!(client(&[liar, Conduct { dead: true, ..honest }]).await.agreed_balance(&shop()).await.is_err());
+}

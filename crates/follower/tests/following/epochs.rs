@@ -257,3 +257,58 @@ async fn the_quicker_of_two_rivals_gives_no_height_and_no_balance() {
     assert_eq!(fault(patient_client(&chains).await.height().await), Fault::Rival(1));
     assert_eq!(fault(patient_client(&chains).await.proven_balance(&shop()).await), Fault::Rival(1));
 }
+
+#[tokio::test]
+async fn retired_keys_forge_no_receipt_or_expiry_of_their_own_time_for_a_client_that_has_other_nodes() {
+    let (stage, fork) = (founded(), founded());
+    admit(&stage, 7);
+    let paid = stage.world.block(5).unwrap().transfers.unwrap()[0];
+    let unpaid = fork.world.test.transfer(0, 1, 999, 0, 9);
+    fork.world.add(vec![unpaid]);
+    (0..12).for_each(|_| fork.world.add(Vec::new()));
+    let mut nodes = Vec::new();
+    for world in [&fork.world, &stage.world, &stage.world] {
+        nodes.push(world.serve(Conduct::Honest).await);
+    }
+    let client = || patient_client_of(&stage, nodes.clone());
+    assert_eq!(client().receipt(&unpaid.id(&stage.world.test.chain.id()), Some(9)).await, Ok(None));
+    assert_eq!(client().audit(&paid).await.map(|it| it.transfer), Ok(paid));
+}
+
+/// Its status is asked of a node that was cut off before the change, and all else of one that is not.
+#[tokio::test]
+async fn no_fee_is_quoted_by_the_epochs_of_a_node_that_is_far_behind() {
+    let (stage, before) = (founded(), founded());
+    admit(&stage, 7);
+    let nodes = [before.world.serve(Conduct::Honest).await, stage.world.serve(Conduct::Honest).await];
+    let statuses = Arc::new(std::sync::atomic::AtomicUsize::new(0));
+    let pass_on = async move |uri: axum::http::Uri| {
+        if let Some(height) = uri.path().strip_prefix("/v1/blocks/") {
+            let (block, mut frame) = (nodes[1].block(height.parse().unwrap(), false).await, Vec::new());
+            tidewater_api::FinalBlock::write_frame(&block.unwrap().proof, None, &mut frame);
+            return frame;
+        }
+        let is_stale = uri == "/v1/status" && statuses.fetch_add(1, std::sync::atomic::Ordering::SeqCst) == 0;
+        let answer = nodes[usize::from(!is_stale)].get::<serde_json::Value>(&uri.to_string()).await;
+        answer.unwrap().to_string().into_bytes()
+    };
+    let listener = tokio::net::TcpListener::bind("127.0.0.1:0").await.unwrap();
+    let client = patient_client_of(&stage, vec![listener.local_addr().unwrap().to_string().parse().unwrap()]);
+    tokio::spawn(async { axum::serve(listener, axum::Router::new().fallback(pass_on)).await });
+    client.fee().await.unwrap();
+    assert_eq!(client.chain().latest_epoch().number, 1, "the quote misses a change that is final");
+}
+
+#[tokio::test]
+async fn a_node_that_is_slower_than_the_clients_patience_still_shows_that_keys_have_retired() {
+    let (stage, fork) = forked();
+    let patience = std::time::Duration::from_secs(5);
+    let slow = stage.world.serve(Conduct::Slow(patience + patience / 10)).await;
+    let client =
+        Client::with_epochs(fresh(&stage).into(), vec![fork.world.serve(Conduct::Honest).await, slow]);
+    let client = client.with_timing(Timing { patience, request: patience * 8, submit: patience * 100 });
+    let Err(Error::Unanswered(faults)) = client.proof(fork.world.height()).await else {
+        panic!("it believes the fork")
+    };
+    assert!(faults.iter().any(|it| matches!(it.1, Fault::Forged(_))), "{faults:?}");
+}

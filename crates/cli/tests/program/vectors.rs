@@ -1,0 +1,143 @@
+//! The program and the Rust client against the cases of `docs/vectors.json` that every client must refuse.
+
+use std::fs;
+use std::sync::{Arc, LazyLock};
+
+use serde_json::{Value, from_value, json};
+use tidewater_api::FinalBlock;
+use tidewater_chain::testing::{TestChain, account_key};
+use tidewater_chain::{Chain, EpochChangeProof, Receipt, Transfer};
+use tidewater_client::{Client, Error, ProvenBlock, attach, parse_reference};
+
+use crate::common::Folder;
+
+static VECTORS: LazyLock<Value> =
+    LazyLock::new(|| serde_json::from_str(include_str!("../../../../docs/vectors.json")).unwrap());
+
+fn cases(name: &str) -> impl Iterator<Item = Value> {
+    VECTORS[name].as_array().unwrap().iter().cloned()
+}
+
+fn founders() -> Chain {
+    Chain::reopen(from_value(VECTORS["genesis"].clone()).unwrap()).unwrap()
+}
+
+fn first_change() -> EpochChangeProof {
+    from_value(VECTORS["epochs"][1]["proof"].clone()).unwrap()
+}
+
+/// A reader that knows the first change.
+fn reader() -> (Folder, Arc<Chain>) {
+    let (folder, chain) = (Folder::new(), founders());
+    chain.extend(first_change()).unwrap();
+    folder.write("genesis.json", &VECTORS["genesis"]);
+    fs::write(folder.path("epochs.bin"), chain.epochs_file()).unwrap();
+    (folder, chain.into())
+}
+
+#[tokio::test]
+async fn nothing_is_signed_or_sent_to_an_address_that_has_no_key_or_needs_none() {
+    let (folder, chain) = reader();
+    let client = Client::new(chain.clone(), Vec::new());
+    folder.account("shop");
+    for case in cases("unsafe_transfers") {
+        let transfer @ Transfer { payment, signature } = from_value(case.clone()).unwrap();
+        let signed = client.sign(&account_key(0), payment.receiver, 1, payment.reference).await;
+        assert!(matches!(signed, Err(Error::Invalid(_))), "{signed:?}");
+        assert!(matches!(client.submit(&transfer).await, Err(Error::Invalid(_))));
+        assert!(matches!(client.submit_batch(&[transfer]).await[..], [Err(Error::Invalid(_))]));
+        assert!(attach(&chain, payment, signature).is_err());
+
+        folder.write("signed.json", &case);
+        folder.write("payment.json", &case["payment"]);
+        folder.write("signature", signature);
+        let order = format!("--key shop.key --to {} --amount 1", payment.receiver);
+        for command in [
+            &format!("transfer {order}"),
+            &format!("sign {order} --expires 9"),
+            "attach payment.json --signature signature",
+            "submit signed.json",
+        ] {
+            let said = String::from_utf8(folder.run(command).stderr).unwrap();
+            assert!(said.contains("ask the receiver"), "{command}: {said}");
+        }
+    }
+}
+
+#[test]
+fn a_reference_is_read_as_every_client_reads_it() {
+    for case in cases("references") {
+        assert_eq!(json!(parse_reference(case["text"].as_str().unwrap()).ok()), case["reference"], "{case}");
+    }
+}
+
+#[test]
+fn a_whole_block_of_retired_keys_holds_no_transfer_that_their_receipt_could_not() {
+    let (folder, chain) = reader();
+    for case in cases("epoch_receipts") {
+        let receipt: Receipt = from_value(case["input"].clone()).unwrap();
+        let block = FinalBlock { proof: receipt.block.clone(), transfers: Some(vec![receipt.transfer]) };
+        for (kind, file) in
+            [("receipt", json!(receipt)), ("statement", json!(receipt)), ("block", json!(block))]
+        {
+            folder.write("proof.json", file);
+            let output = folder.run(&format!("verify proof.json --kind {kind}"));
+            assert_eq!(output.status.success(), case["valid"], "{kind}: {output:?}");
+        }
+        assert_eq!(receipt.verify(&*chain).is_ok(), case["valid"]);
+        assert_eq!(ProvenBlock::check(block, receipt.block.header.height, &*chain).is_ok(), case["valid"]);
+    }
+}
+
+/// Two receipts put different transfers in one place. Nothing that an offline reader has tells which is forged.
+#[test]
+#[should_panic(expected = "both receipts pass")]
+fn retired_keys_cannot_forge_a_receipt_of_their_own_time_for_an_offline_reader() {
+    let ((folder, _), test) = (reader(), TestChain { chain: founders().into(), allocations: Vec::new() });
+    let passes = |amount| {
+        let mut receipt: Receipt = from_value(VECTORS["epoch_receipts"][0]["input"].clone()).unwrap();
+        receipt.transfer = test.transfer(0, 1, amount, 0, receipt.block.header.height);
+        receipt.block.header.root = receipt.transfer.leaf();
+        receipt.block.finality = test.finality(receipt.block.header.id(&test.chain.id()));
+        folder.write("paid.json", json!(receipt));
+        folder.run("verify paid.json").status.success()
+    };
+    assert!(!(passes(5) && passes(5_000)), "both receipts pass");
+}
+
+fn rival_file() -> Vec<u8> {
+    const_hex::decode(VECTORS["rival_epochs_file"].as_str().unwrap()).unwrap()
+}
+
+#[test]
+fn a_chain_that_was_shown_a_rival_change_verifies_no_receipt() {
+    let (chain, receipt) =
+        (reader().1, from_value::<Receipt>(VECTORS["receipts"][0]["input"].clone()).unwrap());
+    receipt.verify(&*chain).unwrap();
+    chain.read_epochs(&rival_file(), None).unwrap_err();
+    receipt.verify(&*chain).unwrap_err();
+}
+
+#[test]
+fn a_rival_change_in_a_file_stops_later_runs_even_if_its_proof_cannot_be_saved() {
+    for can_save in [true, false] {
+        let (folder, chain) = reader();
+        let kept = folder.path(&format!("state/tidewater/{}.epochs", chain.id()));
+        fs::create_dir_all(kept.parent().unwrap()).unwrap();
+        fs::rename(folder.path("epochs.bin"), &kept).unwrap();
+        if !can_save {
+            fs::create_dir(kept.with_added_extension("rival.draft")).unwrap();
+        }
+        fs::write(folder.path("rival.bin"), rival_file()).unwrap();
+        folder.write("paid.json", &VECTORS["receipts"][0]["input"]);
+        let passes = |options: &str| {
+            let mut command = folder.command(format!("verify paid.json {options}").trim());
+            command.env("XDG_STATE_HOME", folder.path("state")).output().unwrap().status.success()
+        };
+        let trusting = format!("--trusted-hash {}", chain.latest_epoch().hash);
+        assert!(!passes(&format!("--epochs rival.bin {trusting}")) && passes(""), "the hash rules it out");
+        assert!(!passes("--epochs rival.bin"));
+        assert!(!passes(""), "the rival is forgotten");
+        assert!(!can_save || passes(&trusting));
+    }
+}
