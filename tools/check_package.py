@@ -101,6 +101,12 @@ class Package(unittest.TestCase):
         self.dpkg(f"--install {self.package}")
         self.assert_is_installed_whole()
 
+    def test_it_leaves_the_anchors_of_a_validator_that_runs_by_hand_to_their_owner(self):
+        self.as_root("install -d -m 700 -o 4321 root/run/tidewater")
+        for _ in ["installation", "upgrade"]:
+            self.dpkg(f"--install {self.package}")
+            self.assertEqual(self.as_root("stat -c %u:%a root/run/tidewater"), "4321:700")
+
     def test_a_validator_from_its_installation_to_its_purge(self):
         self.dpkg(f"--install {self.package}")
         self.assert_is_installed_whole()
