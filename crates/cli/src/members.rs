@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use anyhow::{Result, bail};
 use tidewater_api::{Code, MemberStatus, Members, Seen};
-use tidewater_client::within;
+use tidewater_client::{Endpoint, within};
 
 use crate::connection::Api;
 use crate::output::{Output, percent, time};
@@ -29,14 +29,14 @@ pub(crate) struct ListMembers {
 
 impl ListMembers {
     pub(crate) async fn run(self, out: Output) -> Result<()> {
-        let members = fetch(&self.api).await?;
+        let members = fetch(&self.api.endpoints).await?;
         out.show(&describe(&members), &serde_json::to_value(&members)?)
     }
 }
 
-pub(crate) async fn fetch(api: &Api) -> Result<Members> {
+pub(crate) async fn fetch(endpoints: &[Endpoint]) -> Result<Members> {
     let mut faults = Vec::new();
-    for endpoint in &api.endpoints {
+    for endpoint in endpoints {
         match within(TIMEOUT, endpoint.get("/v1/members")).await {
             Ok(members) => return Ok(members),
             Err(fault) if fault.code() == Some(Code::NotFound) => {

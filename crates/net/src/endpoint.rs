@@ -256,6 +256,11 @@ impl Endpoint {
         survey
     }
 
+    /// The version of our session with `peer`, if we hold one.
+    pub fn version(&self, peer: u16) -> Option<u16> {
+        self.link(peer).ok()?.version()
+    }
+
     /// How many peers we hold a session with. It does not say that they are alive.
     pub fn peers_linked(&self) -> usize {
         self.each_link().filter(|(_, link)| link.version().is_some()).count()

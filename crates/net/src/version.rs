@@ -28,6 +28,9 @@ pub struct Versions {
 }
 
 impl Versions {
+    /// The first version whose builds know epochs.
+    pub const WITH_EPOCHS: u16 = 5;
+
     /// All that this build can speak.
     pub const BUILT: Self = Self { oldest: 3, newest: 5 };
 

@@ -8,7 +8,6 @@ use std::time::Duration;
 use anyhow::{Context, Result, bail, ensure};
 use futures_util::future::join_all;
 use serde_json::json;
-use tidewater_api::Members;
 use tidewater_chain::{
     Approval, ApprovalTally, ApprovedProposal, Chain, Committee, Epoch, Preview, Proposal, ProposalError,
     Signers, quorum,
@@ -22,8 +21,6 @@ use crate::output::{Output, list, percent, spinner};
 
 /// An approval has about 500 bytes. A folder may hold anything else too.
 const MAX_APPROVAL_BYTES: u64 = 16 << 10;
-/// The first version of the links whose builds know epochs.
-const LINKS_WITH_EPOCHS: u16 = 5;
 
 /// Sum a proposal's approvals, hand it to validators, and wait until it is final
 ///
@@ -61,8 +58,8 @@ impl Enact {
             super::check_open(chain, &proposal)?;
             let (approved, preview, standing) = self.tally(chain, &proposal, out)?;
             ensure!(client.height().await? < proposal.expires, ProposalError::Expired(proposal.expires));
-            if chain.latest_epoch().parameters.protocol == 1 && !self.force {
-                self.check_upgraded(&preview).await?;
+            if !self.force {
+                super::upgraded::check(chain, &preview, &self.connection.api.endpoints).await?;
             }
             if self.dry_run {
                 return out
@@ -110,26 +107,6 @@ impl Enact {
         Ok((approved, tally.preview, standing))
     }
 
-    /// A validator that knows no epochs votes for no reconfiguration block. It can approve all the same, with another program.
-    async fn check_upgraded(&self, Preview { present, coming, .. }: &Preview) -> Result<()> {
-        let Members { members, .. } = crate::members::fetch(&self.connection.api).await?;
-        let old = Vec::from_iter(
-            members.iter().filter(|it| it.seen.link_version.is_some_and(|it| it < LINKS_WITH_EPOCHS)),
-        );
-        let is_ready = |of: &Committee| {
-            of.reaches(
-                of.total().saturating_sub(old.iter().map(|it| of.stake(it.id)).fold(0, u64::saturating_add)),
-                quorum::ONE_ROUND,
-            )
-        };
-        ensure!(
-            is_ready(present) && is_ready(coming),
-            "over 20% of the stake still runs release 0.1.0, and would stop voting: {}. Have it upgraded, or give --force",
-            list(old.iter().map(|it| format!("{:?}", it.name)), "")
-        );
-        Ok(())
-    }
-
     /// Returns once the proposal's epoch has a successor. Validators keep a proposal only in memory, so it is posted until then.
     async fn see_through(&self, client: &Client, approved: &ApprovedProposal) -> Result<()> {
         let _spinner = spinner("Waiting for a leader to announce it");
@@ -165,10 +142,29 @@ impl Enact {
 /// An epoch announces one change, so the next must wait for its boundary.
 async fn await_earlier_change(client: &Client, out: Output) -> Result<()> {
     let first_height = client.chain().latest_epoch().first_height;
-    if first_height > 0 && client.height().await? < first_height {
+    if first_height == 0 {
+        return Ok(());
+    }
+    let Timing { patience, request, submit } = Timing::of(client.chain());
+    let (mut height, mut rose_at) = (client.height().await?, Instant::now());
+    if height < first_height {
         out.waiting(&format!("Waiting for an earlier change to take effect, at height {first_height}."));
-        while !client.height().await.is_ok_and(|height| height >= first_height) {
-            sleep(Timing::of(client.chain()).patience).await;
+    }
+    while height < first_height {
+        sleep(patience).await;
+        let answer = client.height().await;
+        // A validator that leaves with that change gives its last height shortly before the boundary.
+        let is_near = client.chain().slot_time().mul_f64((first_height - height) as f64) <= request;
+        let limit = if is_near { request * 2 } else { submit };
+        match answer {
+            Ok(now) if now > height => (height, rose_at) = (now, Instant::now()),
+            _ => ensure!(
+                rose_at.elapsed() < limit,
+                "nothing was enacted, for no node has shown a height above {height} in {}. If the validator that you ask \
+                 leaves with the earlier change, name one that stays with --api. If the chain has stalled, run this again{}",
+                crate::output::time(limit),
+                answer.err().map(|error| format!("\n{error}")).unwrap_or_default()
+            ),
         }
     }
     Ok(())

@@ -5,6 +5,7 @@ mod consent;
 mod enact;
 mod propose;
 mod summary;
+mod upgraded;
 
 use std::collections::HashMap;
 use std::path::Path;

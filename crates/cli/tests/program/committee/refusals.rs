@@ -91,3 +91,38 @@ fn the_route_refuses_what_is_not_approved_and_nothing_changes() {
         chain.get(0, "/v1/epochs").contains("set_stake")
     });
 }
+
+#[test]
+fn no_change_is_enacted_while_a_quarter_is_not_known_to_be_upgraded() {
+    let mut chain = Chain::founded(&[3, 1], 0, "--protocol 1");
+    let await_link = |chain: &Chain, version: Value| {
+        eventually("the link's version", || chain.members(0)[1]["seen"]["link_version"] == version);
+    };
+    let newest = chain.members(0)[0]["seen"]["link_version"].clone();
+    for epoch in 1..=2 {
+        chain.propose(&format!("--block-transfers {}", 1000 * epoch), 0..2);
+        chain.kill(1..2);
+        await_link(&chain, Value::Null);
+        chain.folder.fails(&chain.enactment(), &["\"v1\" (no link)", "--force"]);
+        chain.start(1..2);
+        await_link(&chain, newest.clone());
+        chain.enact();
+        chain.votes_in(epoch, 0..2);
+    }
+}
+
+#[test]
+fn an_enactment_that_waits_at_a_leaver_ends_and_says_to_ask_another() {
+    let mut chain = Chain::prepare_with(&[9, 1], 0, "--replay-window 24");
+    chain.launch();
+    chain.propose("--remove v1", 0..2);
+    chain.enact();
+    chain.propose("--block-transfers 1000", [0]);
+    // The boundary must not come before the wait.
+    chain.kill(0..1);
+    let mut enact = chain.folder.spawn(&chain.enactment(), "enact.log");
+    eventually("it waits", || chain.folder.read("enact.log").contains("an earlier change"));
+    chain.start(0..1);
+    eventually("it ends", || enact.0.try_wait().unwrap().is_some_and(|it| it.code() == Some(1)));
+    assert!(chain.folder.read("enact.log").contains("one that stays"));
+}

@@ -1,0 +1,59 @@
+//! Whether enough of the stake knows epochs. A validator of release 0.1.0 stops at the first change, and its approval shows
+//! nothing, for another program may have made that.
+
+use std::collections::HashMap;
+
+use anyhow::{Result, ensure};
+use futures_util::future::join_all;
+use tidewater_chain::{Chain, Committee, Entry, Preview, ValidatorId, quorum};
+use tidewater_client::Endpoint;
+use tidewater_net::Versions;
+
+use crate::members;
+use crate::output::list;
+
+pub(super) async fn check(
+    chain: &Chain,
+    Preview { present, coming, .. }: &Preview,
+    nodes: &[Endpoint],
+) -> Result<()> {
+    // That release runs only a genesis of protocol 1, and only with a key that is in it.
+    if chain.epoch_at_height(0).parameters.protocol > 1 {
+        return Ok(());
+    }
+    let (versions, faults) = link_versions(nodes).await;
+    let may_be_old = |&(id, entry): &(ValidatorId, &Entry)| {
+        chain.genesis_committee().validator_with(&entry.vote_key).is_some()
+            && versions.get(&id).is_none_or(|&version| version < Versions::WITH_EPOCHS)
+    };
+    // After the first change, the present committee has no more voters to lose.
+    let at_risk = (chain.latest_epoch().number == 0).then_some(&**present);
+    at_risk.into_iter().chain([coming]).try_for_each(|committee: &Committee| {
+        let (doubtful, upgraded): (Vec<_>, Vec<_>) = committee.entries().partition(may_be_old);
+        let name = |(id, entry): (_, &Entry)| match versions.get(&id) {
+            Some(version) => format!("{:?} (link {version})", entry.name),
+            None => format!("{:?} (no link)", entry.name),
+        };
+        ensure!(
+            committee.reaches(upgraded.iter().map(|it| committee.stake(it.0)).sum(), quorum::ONE_ROUND),
+            "over 20% of the stake may still run release 0.1.0, and would stop voting: {}. Have it upgraded and running, \
+             and name a validator that hears it with --api, or give --force{faults}",
+            list(doubtful.into_iter().map(name), "")
+        );
+        Ok(())
+    })
+}
+
+/// The oldest version in which any of the `nodes` speaks with each member, and the errors of those that gave no answer.
+/// A follower has no links, and nobody has one with a member that is down.
+async fn link_versions(nodes: &[Endpoint]) -> (HashMap<ValidatorId, u16>, String) {
+    let (mut versions, mut faults) = (HashMap::new(), String::new());
+    for table in join_all(nodes.chunks(1).map(members::fetch)).await {
+        let rows = table.map(|it| it.members).inspect_err(|error| faults += &format!("\n{error}"));
+        for (id, version) in rows.into_iter().flatten().filter_map(|it| Some((it.id, it.seen.link_version?)))
+        {
+            versions.entry(id).and_modify(|oldest| *oldest = version.min(*oldest)).or_insert(version);
+        }
+    }
+    (versions, faults)
+}
