@@ -1,6 +1,7 @@
 # Paying a file exactly once
 
 The chain paid 10,000 lines in 0.9 s, but a user of our program needed 165 s, a process for each line, and two loops of their own after a kill. [The guide](../docs/guide/paying-many.md) describes `tidewater pay`, which replaces that.
+The notes in the home folder and `--restored no`, of which this tells, have since given way to [an id](payout-identity.md).
 
 ## The one rule
 

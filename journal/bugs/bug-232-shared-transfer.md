@@ -1,0 +1,13 @@
+# Two payouts both said `paid` for one transfer
+
+**Who found it.** A model that tested payouts as an exchange would, and wrote none of the code.
+
+**How it showed.** Two payouts from one account began together, and shared a line with a reference. Both exited with 0, and the receiver was paid once.
+
+**Cause.** Their last heights followed from the chain's height alone, so they made the same payment, and the chain takes that once.
+
+**Fix.** Each payout mixes its salt into the secret nonce of its signatures, and counts only a receipt with its own signature. The other pays the line in its next period. A random first expiry makes that rare; alone it would only have made the bug rare.
+
+**Test.** `two_payouts_that_make_the_same_transfer_each_pay_their_own` draws ids until their periods agree. It fails without the comparison of signatures.
+
+**Cost.** The payout that loses waits for a period. The first period is up to a fifth shorter.

@@ -1,0 +1,13 @@
+# A liar had a paid line called `unpaid`
+
+**Who found it.** A model that reviewed the payout, and wrote none of it, reproduced it. Another found it again in the journal.
+
+**How it showed.** A restored journal asked only a node that showed the end of an old period as the present. The line had been paid in a later period, and was called `unpaid`.
+
+**Cause.** A read barrier is a node's word, and an old height has a good proof. We had filed it as a limit that no fix removes.
+
+**Fix.** The period's last block must be dated after the wait began, and within the margin and two seconds or so of the machine's clock. Otherwise the run goes on to the next period, and after three leaves the line `undecided`. A fresh transfer's receipt would need no clock, but the usual reason for `unpaid` is an empty account.
+
+**Test.** `a_node_that_plays_an_old_period_again_has_no_paid_line_called_unpaid`, which fails without the check of the date.
+
+**Cost.** With a wrong clock, or while the chain's date lags after a stall, lines stay `undecided`. A liar still wins if the clock has gone back to the very time that it plays.
