@@ -1,0 +1,13 @@
+# 236. A column that was not the amount was paid
+
+**How it showed.** `remaining balance` was paid in place of `withdrawal`. `1200` under `Amount (USD)`, or beside `EUR`, paid 12.00 USD. `Tax amount` beside `Amount` was refused. It was found by a model that tested payouts, watching and statements, and wrote none of them, and by another that tried failures from public reports.
+
+**The cause.** A column was chosen by any word of its heading, and an amount was read from its cell alone.
+
+**The fix.** Only an exact heading chooses a column, and `balance` only for a genesis. A currency in another cell is a refusal. A note says which columns were not read. [The reference](../../docs/reference/tables.md) has the rules.
+
+**What else was tried or weighed.** `1200` beside `USD` could be read as dollars. But many exports give cents so, and the same file would then pay a hundred times what it did. All codes of ISO 4217 would refuse the name BOB.
+
+**The test.** `only_an_exact_heading_chooses_a_column` and `a_currency_outside_the_amounts_cell_is_not_passed_over` fail without it. Two older cases that took `Opening balance` and `Payment ref.` now require a refusal.
+
+**The cost.** Headings such as `Wallet address` must be renamed. Under a heading other than `currency`, only the chain's code and some forty common names are known as currencies.

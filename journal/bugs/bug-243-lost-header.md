@@ -1,0 +1,11 @@
+# 243. A row without an address replaced a list's header
+
+**How it showed.** With `Ann,#N/A,` as the first row, every column was watched, and a payment to a customer's own wallet was `incoming`. In a list of one column, `#N/A` was skipped. It was found by a model that tested payouts, watching and statements, and wrote none of them, and by another that tried failures from public reports.
+
+**The cause.** Each row above the first address became the header in turn. Any lone cell that began with `#` was a comment.
+
+**The fix.** The header is found first, and every row below it must have an address. A failed formula is neither a comment nor a title. Under a heading that is only like `address`, addresses must all be in one column.
+
+**The test.** `a_first_row_without_an_address_is_not_taken_for_the_header` and `a_failed_formula_is_no_comment_and_no_title` and `no_other_column_is_watched_in_place_of_the_named_one` fail without it.
+
+**The cost.** `#Shops` needs a space to be a comment, and a list with no header may have only one title. That title cannot be told from a first row whose address is missing, so a note names its line.
