@@ -1,15 +1,16 @@
 //! Checkpoints: the balances at one height, and all else that a restart needs from the log before it.
 
-use std::fs::File;
+use std::fs::{self, File};
+use std::io::{self, ErrorKind, Read};
 use std::path::PathBuf;
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use tidewater_chain::{Address, Header, Height};
+use tidewater_chain::{Address, EpochRecord, Header, Height, Reached};
 use tidewater_ledger::{RecentNumbers, Snapshot, SpentBlock};
 use xxhash_rust::xxh3::Xxh3;
 
 use crate::error::{Context, Result};
-use crate::files::{PacedFile, list, remove};
+use crate::files::{PacedFile, if_present, list, remove, sync_path};
 use crate::folder::{CHECKPOINTS, Folder};
 use crate::live::Live;
 use crate::reads::{AllRead, Reads};
@@ -28,6 +29,35 @@ pub(crate) struct Checkpoint {
     pub(crate) spent: Vec<SpentBlock>,
     pub(crate) opened: Vec<Address>,
     pub(crate) balances: Vec<u64>,
+    #[borsh(deserialize_with = "History::read_if_there")]
+    pub(crate) history: History,
+}
+
+/// What the blocks up to some height have shown of epochs.
+#[derive(Debug, Clone, Default, BorshSerialize, BorshDeserialize)]
+pub(crate) struct History {
+    pub(crate) epochs: Vec<EpochRecord>,
+    /// A block up to this height may have announced a change that is not among them.
+    pub(crate) unchecked: Height,
+    pub(crate) reached: Reached,
+}
+
+impl History {
+    /// Only the latest end is kept among the epochs, so the others are remembered here.
+    pub(crate) fn note_end(&mut self, record: &EpochRecord) {
+        if let EpochRecord::End(end) = record {
+            self.reached.note(&end.boundary);
+        }
+    }
+
+    /// The checkpoints of releases up to 0.2.0 end before it.
+    fn read_if_there(reader: &mut impl Read) -> io::Result<Self> {
+        let mut rest = Vec::new();
+        match reader.read_to_end(&mut rest)? {
+            0 => Ok(Self { unchecked: Height::MAX, ..Self::default() }),
+            _ => Self::deserialize(&mut &rest[..]),
+        }
+    }
 }
 
 #[derive(Clone)]
@@ -58,6 +88,33 @@ impl Checkpoints {
         Ok(whole.context("read", &path)?.if_read().and_then(|bytes| unseal(self.salt ^ height, &bytes)))
     }
 
+    fn kept_dir(&self) -> PathBuf {
+        self.dir.with_file_name("kept-checkpoints")
+    }
+
+    /// Gives each a second name, under which no later one replaces or removes it.
+    pub(crate) fn keep(&self) -> Result<()> {
+        let kept = Self { dir: self.kept_dir(), ..self.clone() };
+        fs::create_dir_all(&kept.dir).context("create", &kept.dir)?;
+        for height in self.newest_first()? {
+            match fs::hard_link(self.path(height), kept.path(height)) {
+                Err(error) if error.kind() == ErrorKind::AlreadyExists => {}
+                other => other.context("link", &kept.path(height))?,
+            }
+        }
+        sync_path(&kept.dir).and_then(|()| sync_path(&kept.dir.join("..")))
+    }
+
+    /// Those that have been kept, if any start has had reason to. There may have been none.
+    pub(crate) fn kept(&self) -> Result<Option<Self>> {
+        let dir = self.kept_dir();
+        Ok(dir.try_exists().context("read", &dir)?.then(|| Self { dir, ..self.clone() }))
+    }
+
+    pub(crate) fn release_kept(&self) -> Result<()> {
+        if_present(fs::remove_dir_all(self.kept_dir())).map(drop).context("remove", &self.kept_dir())
+    }
+
     /// Removes one from which no start can succeed.
     pub(crate) fn discard(&self, height: Height, _: AllRead) -> Result<()> {
         self.remove(height)
@@ -76,7 +133,7 @@ impl Checkpoints {
         &self,
         snapshot: Snapshot,
         end: Position,
-        live: &Live,
+        (live, history): (&Live, &History),
         closing: Closing,
     ) -> Result<()> {
         let replay_window = snapshot.replay_window();
@@ -97,6 +154,7 @@ impl Checkpoints {
         for chunk in balances.chunks(1 << 12) {
             put(chunk.iter().map(|balance| balance.to_le_bytes()).collect::<Vec<_>>().as_flattened())?;
         }
+        put(&encode(history))?;
         file.append(&hasher.digest().to_le_bytes())?;
         file.finish(&self.path(tip.height))?;
         self.prune(tip.height, replay_window)

@@ -2,7 +2,7 @@
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use tidewater_chain::{
-    Certificate, Evidence, Finality, Header, Height, SignedVote, Slot, TRANSFER_BYTES, Transfer,
+    Certificate, EpochRecord, Evidence, Finality, Header, Height, SignedVote, Slot, TRANSFER_BYTES, Transfer,
 };
 
 use crate::frame::Kind;
@@ -39,6 +39,7 @@ pub(crate) enum Entry {
     Revocation,
     /// The blocks below this height have been given up.
     DroppedBelow(Height),
+    Epoch(EpochRecord),
 }
 
 impl Entry {

@@ -1,16 +1,21 @@
-//! The file of [`EpochRecord`]s. They must outlast every block, and are few, so they are not in the log.
+//! What a folder knows of epochs.
 //!
-//! Each change replaces the whole file, durably, before any later record is written. So it is never behind the log. It is there
+//! Each [`EpochRecord`] is in the log and in every later checkpoint, as a vote is, so what vouches for the log vouches for them.
+//! They are also in a file of their own, which outlasts damage to the log and can be read without opening it. That is there
 //! twice, and its checksum depends only on the chain, so another validator's copy will do if both are lost.
+//!
+//! A restore can leave any of these older than the others, so a start takes all that any of them has.
 
 use std::fs;
 use std::path::Path;
 
-use tidewater_chain::{Chain, EpochRecord, Header};
+use tidewater_chain::{BlockKind, Chain, EpochRecord, Header, Height, epoch_of};
 
-use crate::error::{Context, Error, Result};
+use crate::error::{Context, Error, Result, unless_damaged};
 use crate::files::{PacedFile, if_present};
 use crate::folder::{Folder, Label};
+use crate::reader::Reader;
+use crate::retention::add_epoch_record;
 use crate::seal::{CHECKSUM_BYTES, encode, seal, unseal};
 use crate::task::Closing;
 
@@ -25,26 +30,92 @@ fn seed(chain: &Chain) -> u64 {
 /// `None` if both copies are lost or damaged. A read that fails may work later, so that is an error.
 fn read(dir: &Path, label: &Label, chain: &Chain) -> Result<Option<Vec<EpochRecord>>> {
     let copies = COPIES.map(|name| if_present(fs::read(dir.join(name))));
-    let Some(sound) = copies.iter().flatten().flatten().find(|it| unseal::<()>(seed(chain), it).is_some())
-    else {
+    let is_sound = |bytes: &&Vec<u8>| unseal::<()>(seed(chain), bytes).is_some();
+    let mut records = None;
+    for sound in copies.iter().flatten().flatten().filter(is_sound) {
+        let copy: Vec<_> = unseal(seed(chain), sound).ok_or_else(|| Error::Epochs(dir.to_owned()))?;
+        merge(dir, chain, records.get_or_insert_default(), copy)?;
+    }
+    if records.is_none() {
         copies.into_iter().try_for_each(|copy| copy.map(drop)).context("read", &dir.join(COPIES[0]))?;
-        return Ok((!label.has_epochs()).then(Vec::new));
-    };
-    let records =
-        unseal::<Vec<_>>(seed(chain), sound).filter(|records| chain.restore_epochs(records).is_ok());
-    records.map(Some).ok_or_else(|| Error::Epochs(dir.to_owned()))
+    }
+    Ok(records.or_else(|| (!label.has_epochs()).then(Vec::new)))
 }
 
-/// Like [`read`], and mends one copy from the other. Without its epochs a log would have its validator vote on past a boundary,
-/// so then the folder starts as an empty one.
-pub(crate) fn restore(folder: &mut Folder, chain: &Chain) -> Result<Vec<EpochRecord>> {
-    let Some(records) = read(&folder.dir, &folder.label, chain)? else {
-        return folder.start_afresh().map(|()| Vec::new());
-    };
-    if !records.is_empty() {
-        write(&folder.dir, chain, &records).and_then(|()| folder.note_epochs())?;
+/// Gives `records` and `chain` what they lack of those `found` elsewhere in the folder `dir`.
+pub(crate) fn merge(
+    dir: &Path,
+    chain: &Chain,
+    records: &mut Vec<EpochRecord>,
+    found: impl IntoIterator<Item = EpochRecord>,
+) -> Result<()> {
+    for record in found {
+        let proven = EpochRecord::latest_proven(records);
+        let is_new = match &record {
+            EpochRecord::Change(change) => change.epoch > proven && !records.contains(&record),
+            EpochRecord::Proof(proof) => proof.change.epoch == proven + 1,
+            EpochRecord::End(end) => {
+                let is_as_late = |it: &_| matches!(it, EpochRecord::End(it) if it.epoch() >= end.epoch());
+                end.epoch() < proven.into() && !records.iter().any(is_as_late)
+            }
+        };
+        if is_new {
+            chain.restore_epochs(std::slice::from_ref(&record)).map_err(|_| Error::Epochs(dir.to_owned()))?;
+            add_epoch_record(chain, &Header::GENESIS, records, record);
+        }
     }
-    Ok(records)
+    Ok(())
+}
+
+/// Like [`read`], but a folder that has lost both copies starts as an empty one.
+pub(crate) fn restore(folder: &mut Folder, chain: &Chain) -> Result<Vec<EpochRecord>> {
+    read(&folder.dir, &folder.label, chain)?.map_or_else(|| folder.start_afresh().map(|()| Vec::new()), Ok)
+}
+
+/// Brings both copies up to the `records` that a start has found. One that cannot be read may have more, and stays.
+pub(crate) fn mend(folder: &mut Folder, chain: &Chain, records: &[EpochRecord]) -> Result<()> {
+    if records.is_empty() {
+        return Ok(());
+    }
+    let readable = COPIES.into_iter().filter(|name| if_present(fs::read(folder.dir.join(name))).is_ok());
+    write_copies(&folder.dir, readable, chain, records)?;
+    folder.note_epochs()
+}
+
+/// Whether `chain` knows the epoch of this final block, and the change that it announces. A ledger must take no other, for its
+/// validator would then vote on past the boundary.
+pub(crate) fn accounts_for(chain: &Chain, header: &Header) -> bool {
+    let announces = matches!(header.kind(), BlockKind::Reconfiguration(_));
+    chain.epoch(epoch_of(header.slot) + u64::from(announces)).is_some()
+}
+
+/// Whether a block up to the height `unchecked` could have announced an end to the epoch of `tip` that `chain` does not know.
+pub(crate) fn may_lack_change(chain: &Chain, tip: &Header, unchecked: Height) -> bool {
+    chain.epoch_after(tip.slot).is_none()
+        && unchecked >= chain.epoch_at(tip.slot).first_height.max(1)
+        && chain.boundary_height_after(unchecked) >= tip.height
+}
+
+/// Looks for such a change below a checkpoint at `tip`, down to the `base` of its last leap. Gives the height up to which blocks are
+/// still `unchecked`, or `None` if the checkpoint lies beyond a change that is not known.
+pub(crate) fn check_below(
+    (chain, reader): (&Chain, &Reader),
+    (tip, base): (&Header, Height),
+    mut unchecked: Height,
+) -> Result<Option<Height>> {
+    while may_lack_change(chain, tip, unchecked) {
+        let row = if unchecked > base {
+            unless_damaged(reader.row(unchecked))?
+        } else {
+            reader.heights.row(unchecked)?
+        };
+        match row {
+            Some(row) if accounts_for(chain, &row.header) => unchecked -= 1,
+            Some(_) => return Ok(None),
+            None => return Ok(chain.knows_epoch_of(reader.tip().slot).then_some(unchecked)),
+        }
+    }
+    Ok(accounts_for(chain, tip).then_some(0))
 }
 
 /// Gives `chain` the epochs that the folder `dir` has of it. Unlike opening the folder, this changes nothing there.
@@ -62,16 +133,22 @@ pub(crate) fn add(
     records: &mut Vec<EpochRecord>,
     record: &EpochRecord,
 ) -> Result<()> {
-    if records.contains(record) {
-        return Ok(());
-    }
-    crate::retention::add_epoch_record(chain, tip, records, record.clone());
+    add_epoch_record(chain, tip, records, record.clone());
     write(dir, chain, records)
 }
 
 pub(crate) fn write(dir: &Path, chain: &Chain, records: &[EpochRecord]) -> Result<()> {
+    write_copies(dir, COPIES.into_iter(), chain, records)
+}
+
+fn write_copies(
+    dir: &Path,
+    names: impl Iterator<Item = &'static str>,
+    chain: &Chain,
+    records: &[EpochRecord],
+) -> Result<()> {
     let bytes = seal(seed(chain), &records, encode(&records).len() + CHECKSUM_BYTES);
-    for name in COPIES.into_iter().filter(|name| !fs::read(dir.join(name)).is_ok_and(|it| it == bytes)) {
+    for name in names.filter(|name| !fs::read(dir.join(name)).is_ok_and(|it| it == bytes)) {
         let mut file = PacedFile::create(&dir.join(crate::folder::CHECKPOINTS), name, Closing::default())?;
         file.append(&bytes)?;
         file.finish(&dir.join(name))?;

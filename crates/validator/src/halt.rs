@@ -14,6 +14,8 @@ pub enum Halt {
     Diverged(BlockId),
     /// Two changes to one epoch, with these hashes, are both proven.
     RivalChanges(EpochNumber, [Hash; 2]),
+    /// The final change to this epoch cannot be applied.
+    InvalidChange(EpochNumber),
     /// The change to this epoch needs a later protocol than this build has.
     NewProtocol(EpochNumber),
 }
@@ -31,6 +33,9 @@ impl fmt::Display for Halt {
             }
             Self::RivalChanges(epoch, [ours, theirs]) => {
                 write!(f, "{}. This validator has {ours}, and was shown {theirs}", EpochError::Rival(epoch))
+            }
+            Self::InvalidChange(epoch) => {
+                write!(f, "the final change to epoch {epoch} is invalid here. {ADVICE}")
             }
             Self::NewProtocol(epoch) => write!(
                 f,

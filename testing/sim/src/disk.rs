@@ -12,7 +12,7 @@ use std::sync::Arc;
 use rand::Rng;
 use tidewater_chain::{
     Batch, Block, BlockId, Body, Certificate, Chain, EpochRecord, Evidence, Finality, Hash, Header, Height,
-    Manifest, PartId, Record, Recovered, SignedVote, SigningState, Slot, TRANSFER_BYTES, epoch_of,
+    Manifest, PartId, Reached, Record, Recovered, SignedVote, SigningState, Slot, TRANSFER_BYTES, epoch_of,
     first_of_epoch,
 };
 use tidewater_ledger::{Ledger, Snapshot};
@@ -489,6 +489,19 @@ impl Disk {
         kept
     }
 
+    fn reached(&self) -> Reached {
+        let mut reached = Reached::default();
+        self.earlier.values().chain(&self.finals).for_each(|it| reached.note(it.block.header()));
+        for entry in &self.log {
+            match entry {
+                Entry::Leap(snapshot) => reached.note(&snapshot.0.header),
+                Entry::Epoch(EpochRecord::End(end)) => reached.note(&end.boundary),
+                _ => {}
+            }
+        }
+        reached
+    }
+
     /// Whether a restart would know that the epoch before that of `slot` has ended.
     pub(super) fn has_begun_epoch_of(&self, slot: Slot) -> bool {
         let ends = |entry: &Entry| match entry {
@@ -510,6 +523,7 @@ impl Disk {
         let mut recovered = Recovered {
             fence: self.fence(),
             epochs: self.epochs(),
+            reached: self.reached().before(tip),
             upgradable: upgradable.map(|it| *it.block.header()).collect(),
             finality: self.finals.last().and_then(|tip| tip.finality.clone()),
             blocks: self.unsettled().map(|(_, block)| block.clone()).collect(),

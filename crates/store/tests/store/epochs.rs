@@ -14,11 +14,18 @@ fn changes() -> Vec<Change> {
 }
 
 /// As a new process does, which knows only the genesis.
-fn open(world: &World) -> (Opened, Arc<Chain>) {
+pub(crate) fn open(world: &World) -> (Opened, Arc<Chain>) {
     let chain = Arc::new(world.test.chain.at_genesis());
     (
-        tidewater_store::open_with(world.path(""), chain.clone(), &world.accounts(), 1, world.limits)
-            .unwrap(),
+        tidewater_store::open_as(
+            world.owner.as_ref(),
+            world.path(""),
+            chain.clone(),
+            &world.accounts(),
+            1,
+            world.limits,
+        )
+        .unwrap(),
         chain,
     )
 }

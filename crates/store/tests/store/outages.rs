@@ -138,7 +138,7 @@ fn a_sector_that_is_bad_for_good_in_a_torn_tail_costs_only_the_fence() {
     assert_eq!((store.archive.height(), store.recovered.fence), (TIP + 1, Some(40)));
 }
 
-fn place_of(world: &World, vote: &SignedVote) -> (usize, PathBuf) {
+pub(crate) fn place_of(world: &World, vote: &SignedVote) -> (usize, PathBuf) {
     let vote = borsh::to_vec(vote).unwrap();
     let find = |file| Some((fs::read(&file).unwrap().windows(vote.len()).position(|it| it == vote)?, file));
     world.files_in("log").into_iter().find_map(find).unwrap()

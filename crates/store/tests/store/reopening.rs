@@ -31,6 +31,7 @@ fn a_reopened_store_has_the_chain_and_what_lies_beyond_it() {
     append(&mut store, &[Record::Leading(12), Record::Leading(8), Record::Fence(4)]);
     world.check(&store, 5);
     let expected = Recovered {
+        reached: Default::default(),
         epochs: Vec::new(),
         unreached: None,
         is_anchored: false,

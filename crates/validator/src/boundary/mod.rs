@@ -65,12 +65,11 @@ pub(crate) struct Boundary {
 /// Questions.
 impl Boundary {
     pub(crate) fn new(log: &[EpochRecord]) -> Self {
-        let logged = log.iter().filter(|it| matches!(it, EpochRecord::Proof(_))).count() as EpochNumber;
         Self {
             proposal: None,
             end: None,
             is_checking_end: false,
-            logged,
+            logged: EpochRecord::latest_proven(log),
             downloads: Downloads::default(),
             to_one: Budget::new(MAX_VALIDATORS, TO_ONE_PER_S),
             to_all: Budget::new(1, TO_ALL_PER_S),

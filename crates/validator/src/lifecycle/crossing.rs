@@ -6,21 +6,46 @@
 use std::sync::Arc;
 
 use rand::Rng;
-use tidewater_chain::{Committee, Record, Recovered, Slot, epoch_of};
+use tidewater_chain::{Committee, Header, Reached, Record, Recovered, Slot, epoch_of};
 
 use super::{Joined, Life, Lifecycle, Rejoin};
 use crate::context::Context;
+use crate::view::View;
 use crate::{Note, Phase};
 
 /// Whether a log that is complete from `fence` on holds all that we have signed in the epoch that begins with `first_slot`, from
 /// there or from the fence on.
-pub(super) fn covers(cx: &Context, fence: Slot, first_slot: Slot) -> bool {
-    let tip = Some(cx.tip_slot).filter(|&tip| epoch_of(tip) == epoch_of(fence));
-    let reached = cx.chain.timeline().end_of(epoch_of(fence)).or(tip).unwrap_or(0);
-    epoch_of(fence) >= epoch_of(first_slot) || fence <= reached
+pub(super) fn covers(cx: &Context, reached: &Reached, fence: Slot, first_slot: Slot) -> bool {
+    epoch_of(fence) >= epoch_of(first_slot) || reached.lasts_until(&cx.chain, fence)
+}
+
+/// Whether to wait, since a `fence` beyond the boundary block would cost a log, which our operator may yet confirm, its word for
+/// the next epoch.
+pub(super) fn may_cost_log(
+    cx: &Context,
+    view: View,
+    reached: &Reached,
+    rejoin: &Rejoin,
+    fence: Slot,
+) -> bool {
+    if !rejoin.has_log() || reached.lasts_until(&cx.chain, fence) {
+        return false;
+    }
+    // With no change known, nothing has been final for a whole activation delay, and that may not end without us. So then we go by
+    // the blocks that are only certified, once we have executed them.
+    let parents = view.votor().ready_parents(view.votor().ready_window());
+    let has_seen_all =
+        view.boundary_slot().is_some() || parents.into_iter().any(|it| view.ledger().contains(it));
+    let is_open = cx.chain.epoch_after(fence).is_some() || !has_seen_all;
+    view.boundary_slot().is_some_and(|it| it < fence) || (is_open && !rejoin.has_confirmed_log())
 }
 
 impl Lifecycle {
+    /// To be called with the ledger's tip, at the start and whenever that has moved.
+    pub(crate) fn on_tip(&mut self, tip: &Header) {
+        self.reached.note(tip);
+    }
+
     /// The epoch of `committee` begins with `first_slot`, and `log` is what our log had of it at our start. Either we vote on, or
     /// our hellos begin again.
     pub(crate) fn cross(
@@ -35,7 +60,7 @@ impl Lifecycle {
             Life::Joined { .. } => (Some(self.complete_from), true),
             Life::Halted => return None,
         };
-        let fence = fence.filter(|&fence| covers(cx, fence, first_slot));
+        let fence = fence.filter(|&fence| covers(cx, &self.reached, fence, first_slot));
         if let (Life::Joined { first_slot: voting_from, .. }, Some(fence)) = (&mut self.life, fence) {
             *voting_from = fence.max(first_slot);
             self.complete_from = *voting_from;

@@ -17,7 +17,7 @@ use crate::consensus::{self, Consensus};
 use crate::epoch::{Draws, Epoch};
 use crate::replies::Replies;
 use crate::view::view;
-use crate::{Command, Message, Note, Recipients, Time, Validator};
+use crate::{Command, Halt, Message, Note, Recipients, Time, Validator};
 
 /// The most messages that wait for the next epoch to begin here. Whatever is pushed out is repaired like any loss.
 const EARLY_MESSAGES: usize = 4_096;
@@ -128,6 +128,11 @@ impl Validator {
             if epoch > active.into() || !is_late || matches!(message, Message::Ask(_) | Message::Hello(_)) {
                 self.boundary.on_other_epoch(&mut self.cx, from, epoch, active);
             }
+        } else if matches!(&message, Message::Hello(it) if !it.is_for_barrier())
+            && self.cx.chain.latest_epoch().number > active
+        {
+            // One that has just started may have forgotten the change, and nothing else would tell it before the boundary.
+            self.boundary.ask(&mut self.cx, from, active);
         }
         if !is_peer {
             return;
@@ -316,8 +321,12 @@ impl Validator {
 
     /// Takes a change whose approvals have been checked, and a block whose certificates have.
     fn learn(&mut self, change: EpochChange, block: Announcement) {
-        if self.cx.chain.epoch(change.epoch.into()).is_none() {
-            _ = self.cx.chain.extend_on_trust(EpochChangeProof { change, block });
+        let (chain, epoch) = (&self.cx.chain, change.epoch);
+        if chain.epoch(epoch.into()).is_none() {
+            let hash = change.hash(&chain.id());
+            if chain.extend_on_trust(EpochChangeProof { change, block }).is_err() {
+                return self.halt(rivalry(chain, epoch, hash).unwrap_or(Halt::InvalidChange(epoch)));
+            }
         }
         self.note_epochs();
     }

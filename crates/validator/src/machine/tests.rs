@@ -150,3 +150,19 @@ fn a_liar_who_calls_an_unused_slot_final_keeps_nobody_from_voting_after_a_restar
     };
     assert_eq!(cluster.first_blocks()[0].parent, cluster.boundary);
 }
+
+#[test]
+fn a_peer_that_has_just_started_is_told_of_a_change_that_is_yet_to_take_effect() {
+    let mut cluster = Cluster::at_epoch(1);
+    let mut is_told = || {
+        let hello = crate::Hello { nonce: 1, finalized: 0, certified: SLOTS_PER_EPOCH + 1, log: None };
+        let (event, mut commands) =
+            (Event::Message { from: 1, message: Message::Hello(hello.into()) }, Vec::new());
+        cluster.validators[0].handle(Time::ZERO, event, &mut commands);
+        let tells = |it: &Message| matches!(it, Message::Epoch(crate::EpochMessage::Status { known: 2, .. }));
+        commands.iter().any(|it| matches!(it, Command::Send { messages, .. } if messages.iter().any(tells)))
+    };
+    assert!(!is_told());
+    cluster.test.change(vec![Change::Set(Parameter::Protocol(2))]);
+    assert!(is_told());
+}

@@ -2,6 +2,7 @@
 
 mod boundary;
 mod fence;
+mod leaps;
 mod properties;
 mod restore;
 mod resume;

@@ -315,6 +315,28 @@ fn a_log_can_still_be_confirmed_after_the_boundary_of_a_change_that_was_never_fi
     passes(&Plan::draw(3_304_139), "confirmed");
 }
 
+#[test]
+fn one_that_restarts_as_an_epoch_begins_has_the_boundary_block_before_it_votes() {
+    passes(&Plan::draw(3_717_802), "resumed_from_log");
+}
+
+/// It crosses the first boundary, sleeps through two more, and leaps into the activation delay of a change that needs it.
+#[test]
+fn a_sleeper_keeps_its_log_across_the_boundaries_that_it_leaps_over() {
+    for restarts_again in [false, true] {
+        let changes = vec![Vec::new(), Vec::new(), Vec::new(), vec![SetStake(4, 3)]];
+        let mut ambushes = vec![
+            (1, Moment::Begun, SECOND, Fault::Crash { host: 4, after_commands: 0 }),
+            (4, Moment::Known, 0, Fault::Restart(4, None)),
+        ];
+        let again = outage(4..5, Moment::Ended, 0, None).into_iter().filter(|_| restarts_again);
+        ambushes.extend(again.map(|(_, moment, after, it)| (4, moment, after, it)));
+        let succession = Succession { ambushes, ..Succession::calm(vec![1; 5], changes) };
+        let plan = Plan { is_join: true, most_spare_blocks: Some(0), ..Plan::changing(0, succession, 16) };
+        passes(&plan, "snapshot: ");
+    }
+}
+
 /// Messages are lost and late from just before the boundary. That seldom leaves a certified block behind, so it takes some tries.
 #[test]
 fn a_certified_boundary_block_that_loses_to_another_begins_no_epoch() {

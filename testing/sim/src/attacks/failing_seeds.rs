@@ -11,12 +11,6 @@ fn assert_passes(seed: u64) {
 }
 
 #[test]
-#[should_panic(expected = "catches up first: 1 votes at height 78")]
-fn one_that_restarts_as_an_epoch_begins_has_the_boundary_block_before_it_votes() {
-    assert_passes(3_717_802);
-}
-
-#[test]
 #[should_panic(expected = "bounded state")]
 fn state_is_within_its_bound_as_a_long_stretch_before_a_boundary_becomes_final() {
     assert_passes(7_732_020);

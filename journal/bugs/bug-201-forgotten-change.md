@@ -1,0 +1,23 @@
+# 201. Restored validators forgot a final change, and forked the chain
+
+**Found** on `3bd97c64` by a model that tested the anchors, and wrote none of the code.
+
+**How it showed.** Validators with 60% unpacked a backup over their folders during an activation delay. The log had a newer file by then, so its end stayed as it was, and the anchor vouched for it. They made final blocks beyond the boundary, and the same money got two verified receipts.
+
+**Cause.** Only the file `epochs` knew of the change, and nothing tied that to the log.
+
+**The fix.**
+
+- Each record of epochs is now also an entry of the log, and all are in each checkpoint. A start takes all that any of the four places has, so the three know the change with no peer's help.
+- A start's ledger takes no block whose epoch or change is unknown. That covers a log of 0.2.0, and damage to the new entry. The chain ends before the block, and the change is fetched as in any catching up.
+- A checkpoint of 0.2.0 may lie beyond such a block. So the headers of an activation delay below it are read, and it is passed over if one announces an unknown change.
+- After a leap those headers are not there. Then the anchor does not vouch until the chain is an activation delay further, and later checkpoints carry that height. Peers answer each hello with the latest epoch while a change is pending.
+
+**Options that lost.** Only the epoch's hash in the log would notice the loss, but if all restore, nobody could give the proof. The hash in the anchor would be gone with a reboot, and a follower has none.
+
+**The tests** are in `crates/store/tests/store/mixed_ages.rs`. All fail without the fix.
+
+**What it cost.** A checkpoint grows by the file of epochs, about 600 bytes for each small change. The format stays 7: the entry is no pledge, so 0.2.0 passes over it, and it ignores what follows a checkpoint's balances.
+A start from a checkpoint of 0.2.0 reads up to 1,200 rows more. If over 40% start together from such checkpoints that lack those rows, on a chain that has had a change, it waits for `confirm`.
+
+**What is left.** In that last case an operator who confirms a restored folder is believed, as for any backup. And if a passed-over checkpoint was the only one that the log reaches back to, the validator lacks its log until its next fence, or its next start after the change is fetched.
