@@ -4,7 +4,7 @@ import { epochOf, type Chain, type Epoch } from "./chain.js";
 import { items, readObject, u32 } from "./codec.js";
 import { Turns } from "./deadline.js";
 import { epochsFile, extendChain, hashOf } from "./epochs.js";
-import { ensure } from "./errors.js";
+import { ensure, Problem } from "./errors.js";
 import { EpochChangeProof, Hash, Header } from "./formats.js";
 import type { Api } from "./http.js";
 import type { Options } from "./options.js";
@@ -62,7 +62,11 @@ export class Epochs {
   async onStatus(api: Api, status: Record<string, unknown>): Promise<void> {
     const number = u32.read(status.epoch ?? 0);
     const agrees = () => [undefined, status.epoch_hash ?? this.chain.id].includes(this.chain.epochs[number]?.hash);
-    await this.#learn(api, number + Number(typeof status.boundary_height === "number"));
+    const latest = number + Number(typeof status.boundary_height === "number");
+    await this.#learn(api, latest);
+    // Another node behind the same URL may lack the change.
+    if (!this.chain.epochs[latest]) await this.#learn(api, latest);
+    if (!this.chain.epochs[latest]) throw new Problem("catching_up");
     await this.#fetchUnless(api, true, agrees);
     ensure(agrees(), "WrongEpoch", "the node's epoch is none of this chain's");
   }

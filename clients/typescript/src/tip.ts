@@ -188,10 +188,10 @@ export class Tip {
         const height = await (barrier ?? this.barrier(api));
         if (height !== passed) await sight(api, height);
         ensureReached(height, floor);
-        // Only a status tells of a pending change, and the first may be from a stale node behind the same URL.
-        const least = height - this.chain.genesis.parameters.replay_window;
-        if (needsCurrent && status.height < least) ensureReached((await statusOf(api)).height, least);
       }
+      // Only a status tells of a pending change, and the first may be from a stale node behind the same URL.
+      const least = this.floor - this.chain.genesis.parameters.replay_window;
+      if (needsCurrent && status.height < least) ensureReached((await statusOf(api)).height, least);
       isCurrent = true;
     };
     let isMajority = await this.validators.survey(confirm, signal);

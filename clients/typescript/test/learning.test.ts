@@ -5,7 +5,7 @@ import { test, type TestContext } from "node:test";
 import { setTimeout } from "node:timers/promises";
 import { ANY_TRANSFER, Chain, Client, extendChain, readEpochs, verifyReceipt, type Options } from "../src/index.js";
 import { readVectors } from "./harness.js";
-import { balancer, nodeAt, PAID_AT, receipt, shop, type Node } from "./nodes.js";
+import { balancer, DATE_MS, nodeAt, PAID_AT, receipt, shop, type Node } from "./nodes.js";
 import { fastFinal } from "./secrets.js";
 
 const vectors = await readVectors();
@@ -98,9 +98,14 @@ test("a proof of an earlier epoch does not move the kept hash back", async (cont
 });
 
 test("no fee is quoted by the epochs of a node that is far behind another at its URL", async (context) => {
-  const mixed: Node = (url, request) => nodeAt(url.pathname === "/v1/status" ? 3 : 1_100)(url, request);
-  const [client, signal] = await strict(context, [mixed]);
-  await assert.rejects(client.fee(signal), { code: "catching_up" });
+  const mixed: Node = (url, request) =>
+    url.pathname === "/v1/status" ? [200, { height: 3, unix_ms: 0 }] : nodeAt(1_100)(url, request);
+  for (const nowMs of [DATE_MS, 2 * DATE_MS]) {
+    context.mock.method(Date, "now", () => nowMs);
+    const [client, signal] = await strict(context, [mixed]);
+    await assert.rejects(client.fee(signal), { code: "catching_up" });
+    context.mock.restoreAll();
+  }
   assert.equal(await (await strict(context, [nodeAt(1_100)]))[0].fee(), 0n);
 });
 
@@ -118,4 +123,15 @@ test("retired keys forge no receipt of their own time for a client that has othe
     const client = new Client(chain, urls, { patienceMs: 60_000 });
     assert.deepEqual(await client.receipt(chain.transferId(receipt.transfer.payment)), expected);
   }
+});
+
+test("no fee is quoted while a change that a status tells of has not come", async (context) => {
+  const mixed: Node = (url, request) => {
+    if (url.pathname === "/v1/epochs") return [200, { proofs: [], more: false }];
+    return url.pathname === "/v1/status"
+      ? [200, { height: 1_100, boundary_height: 1_152 }]
+      : nodeAt(1_100)(url, request);
+  };
+  const [client, signal] = await strict(context, [mixed]);
+  await assert.rejects(client.fee(signal), { code: "catching_up" });
 });

@@ -15,7 +15,10 @@ impl Client {
     /// must first pass a read barrier. One that is cut off cannot, so if all are, the answer is an error.
     pub async fn balance(&self, address: &Address) -> Result<Account, Error> {
         let answer = self.roster.ask(&self.timing, |validator| async {
-            self.balance_from(validator, address, self.present(validator).await?).await
+            let (status, barrier) = (self.serving(validator).await?, self.barrier(validator).await?);
+            // The balance is right without this, but its caller may go on to the fee.
+            let _ = self.renew_status(validator, &status, barrier).await;
+            self.balance_from(validator, address, barrier).await
         });
         answer.await.map_err(Error::Unanswered)
     }
@@ -23,7 +26,9 @@ impl Client {
     /// Like [`Self::balance`], on the word of more than half of the validators. Its height is proven to have been reached.
     pub async fn agreed_balance(&self, address: &Address) -> Result<Account, Error> {
         let question = |validator| async move {
-            self.pass_barrier(validator).await?;
+            let (status, barrier) = (self.serving(validator).await?, self.barrier(validator).await?);
+            self.reach(validator, barrier).await?;
+            self.renew_status(validator, &status, barrier).await?;
             Ok(self.balance_from(validator, address, 0).await?.balance)
         };
         let mut answer = self.roster.majority(&self.timing, question).await;
@@ -49,7 +54,8 @@ impl Client {
 
     /// Raises the floor to the height of a read barrier. It takes a proof, or a liar could name a height that is yet to come.
     async fn pass_barrier(&self, validator: &Endpoint) -> Result<(), Fault> {
-        self.reach(validator, self.present(validator).await?).await.map(drop)
+        self.serving(validator).await?;
+        self.reach(validator, self.barrier(validator).await?).await.map(drop)
     }
 
     /// Like [`Self::balance`] without the barrier, so it is quicker, and works while the chain stands still. The answer is as of

@@ -130,6 +130,8 @@ impl Epochs {
     /// Fetches the epochs up to `number` if need be, and says whether they are then known.
     pub async fn learn(&self, node: &Endpoint, number: u64) -> Result<bool, Fault> {
         let is_known = || self.chain.epoch(number).is_some() && self.trusted_epoch().is_some();
+        self.fetch_unless(node, false, is_known).await?;
+        // The node that has just answered may be a stale one behind the same URL.
         self.fetch_unless(node, false, is_known).await.map(|()| is_known())
     }
 
@@ -139,7 +141,8 @@ impl Epochs {
             let ours = self.chain.epoch(status.epoch.into()).map(|epoch| epoch.hash);
             ours.zip(status.epoch_hash).is_none_or(|(ours, theirs)| ours == theirs)
         };
-        self.learn(node, u64::from(status.epoch) + u64::from(status.boundary_height.is_some())).await?;
+        let latest = u64::from(status.epoch) + u64::from(status.boundary_height.is_some());
+        self.learn(node, latest).await?.then_some(()).ok_or(Fault::CATCHING_UP)?;
         self.fetch_unless(node, true, agrees).await?;
         agrees().then_some(()).ok_or(Fault::Wrong("its epoch is none of this chain's"))
     }

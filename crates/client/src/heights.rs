@@ -139,15 +139,14 @@ impl Client {
         }
     }
 
-    /// The [barrier](Self::barrier) of a validator of this chain, once the changes that are pending there are known.
-    pub(crate) async fn present(&self, validator: &Endpoint) -> Result<Height, Fault> {
-        let (status, barrier) = (self.serving(validator).await?, self.barrier(validator).await?);
-        self.renew_status(validator, &status, barrier).await.map(|()| barrier)
-    }
-
     /// Only a status tells of a pending change, and one that is far below `height` may be from a stale node behind the same URL.
     /// A change that was announced within the last replay window is beyond the reach of any transfer.
-    async fn renew_status(&self, validator: &Endpoint, status: &Status, height: Height) -> Result<(), Fault> {
+    pub(crate) async fn renew_status(
+        &self,
+        validator: &Endpoint,
+        status: &Status,
+        height: Height,
+    ) -> Result<(), Fault> {
         let wanted = height.saturating_sub(self.chain().replay_window());
         let again = || async {
             let height = self.status_from(validator).await?.height;

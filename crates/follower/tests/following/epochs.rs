@@ -275,20 +275,20 @@ async fn retired_keys_forge_no_receipt_or_expiry_of_their_own_time_for_a_client_
     assert_eq!(client().audit(&paid).await.map(|it| it.transfer), Ok(paid));
 }
 
-/// Its status is asked of a node that was cut off before the change, and all else of one that is not.
+/// Its status and its epochs are first asked of a node that was cut off before the change, and all else of one that is not.
 #[tokio::test]
 async fn no_fee_is_quoted_by_the_epochs_of_a_node_that_is_far_behind() {
     let (stage, before) = (founded(), founded());
     admit(&stage, 7);
     let nodes = [before.world.serve(Conduct::Honest).await, stage.world.serve(Conduct::Honest).await];
-    let statuses = Arc::new(std::sync::atomic::AtomicUsize::new(0));
+    let seen = Arc::new(parking_lot::Mutex::new(std::collections::HashSet::new()));
     let pass_on = async move |uri: axum::http::Uri| {
         if let Some(height) = uri.path().strip_prefix("/v1/blocks/") {
             let (block, mut frame) = (nodes[1].block(height.parse().unwrap(), false).await, Vec::new());
             tidewater_api::FinalBlock::write_frame(&block.unwrap().proof, None, &mut frame);
             return frame;
         }
-        let is_stale = uri == "/v1/status" && statuses.fetch_add(1, std::sync::atomic::Ordering::SeqCst) == 0;
+        let is_stale = uri.path() != "/v1/barrier" && seen.lock().insert(uri.clone());
         let answer = nodes[usize::from(!is_stale)].get::<serde_json::Value>(&uri.to_string()).await;
         answer.unwrap().to_string().into_bytes()
     };

@@ -1,0 +1,15 @@
+# 266. A reader that had seen a rival went on accepting receipts
+
+**How it showed.** After a rival change was reported, `chain.verify`, `verifyReceipt` and the next `tidewater verify` accepted the first history's receipt. A model that tested the clients, and wrote none of them, found it.
+
+**The cause.** The rival was kept by the part that fetches epochs, and offline checks did not ask it. A rival in a file went around that part.
+
+**The fix.** The chain keeps the rival, and no certificate, snapshot or evidence passes after it. Files go through `Epochs::read`, which saves it. If the proof cannot be saved, an empty `.rival` file stops the next run.
+
+**The test.** `a_chain_that_was_shown_a_rival_change_verifies_no_receipt`, its TypeScript twin, and `a_rival_change_in_a_file_stops_later_runs_…` failed before.
+
+**The cost.** One more load from memory for each certificate.
+
+**A wrong guess.** The plan was to set it in `add_epoch`. But validators use that too, so retired keys could have stopped the chain. A validator that asks sources calls `outlive_rivals`.
+
+**What remains.** A folder in which no file can be made remembers nothing. Rust's bare `Chain::extend` only returns the error.
