@@ -6,7 +6,8 @@
 
 **Cause.** Their last heights followed from the chain's height alone, so they made the same payment, and the chain takes that once.
 
-**Fix.** Each payout mixes its salt into the secret nonce of its signatures, and counts only a receipt with its own signature. The other pays the line in its next period. A random first expiry makes that rare; alone it would only have made the bug rare.
+**Fix.** Each payout mixes its salt into the secret nonce of its signatures, and counts only a receipt with its own signature. The other pays the line in its next period. The first expiry also depends on the file, which makes that rare; alone it would only have made the bug rare.
+We first drew that offset at random. Then 4 of 30 payouts of one file, one after another, met an earlier one's periods and waited.
 
 **Test.** `two_payouts_that_make_the_same_transfer_each_pay_their_own` draws ids until their periods agree. It fails without the comparison of signatures.
 

@@ -234,7 +234,9 @@ impl Payout {
 
 async fn new_plan(client: &Client, order: Order) -> Result<Plan> {
     let (begun, latest) = (client.current_height().await?, client.expiry().await?);
-    // Payouts that share a line and their periods must take turns, so those that begin together should differ.
-    let first_expiry = latest - rand::random_range(0..=latest.saturating_sub(begun) / 5);
+    // Payouts that share a line and their periods must take turns. So files that begin together get different periods, most
+    // likely, and one file gets later ones at each height.
+    let spread = u64::from(order.rows.0[0]) % (latest.saturating_sub(begun) / 5 + 1);
+    let first_expiry = latest - spread;
     Plan::new(order, PayoutId::new(&order, begun, first_expiry, rand::random()))
 }
