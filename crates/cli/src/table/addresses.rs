@@ -8,7 +8,8 @@ use tidewater_chain::Address;
 
 use super::header::Header;
 use super::records::{
-    Record, check_quotes, delimiter, filled, is_comment, is_failed_formula, mentions_address, quoted, records,
+    Record, check_comment, check_quotes, delimiter, filled, is_comment, is_failed_formula, mentions_address,
+    quoted, records,
 };
 use crate::files;
 use crate::output::Output;
@@ -39,6 +40,7 @@ fn parse(text: &str) -> Result<(Vec<Address>, Option<String>)> {
     for Record { line, cells, .. } in records(text, delimiter) {
         let mut read = || {
             check_quotes(&cells)?;
+            cells.iter().try_for_each(check_comment)?;
             if is_comment(&cells) {
                 // A name in the first column may begin with `#` too.
                 let is_row = !mentions_address(&cells[0])

@@ -8,7 +8,7 @@ use tidewater_chain::{Address, Currency, Reference};
 
 use super::amount::{is_currency, may_be_one_number, parse_amount};
 use super::header::Header;
-use super::records::{Record, check_quotes, filled, is_comment, mentions_address, quoted};
+use super::records::{Record, check_comment, check_quotes, filled, is_comment, mentions_address, quoted};
 use super::reference::read_reference;
 
 const REFERENCE: [&str; 3] = ["reference", "references", "ref"];
@@ -131,6 +131,9 @@ impl Columns {
             self.header.as_ref().map_or((0, usize::MAX), |it| (it.line, it.cells.len()));
         // A name in the first column may begin with `#` too.
         let may_be_comment = self.address == 0 || address.is_empty();
+        if amount.contains('#') || (may_be_comment && is_comment(cells)) {
+            check_comment(if is_comment(cells) { text } else { &text[text.find(address).unwrap_or(0)..] })?;
+        }
         if line <= header_line || filled(cells) == 0 || (may_be_comment && is_comment(cells)) {
             return Ok(None);
         }

@@ -58,6 +58,26 @@ pub(super) fn check_quotes(cells: &StringRecord) -> Result<()> {
     Ok(())
 }
 
+/// A row that is appended to a file whose last line has no line break becomes a part of that line's comment.
+pub(super) fn check_comment(text: &str) -> Result<()> {
+    let comment = text
+        .split_once('#')
+        .unwrap_or_default()
+        .1
+        .trim_start_matches(['#', '"', ' ', '\t'])
+        .to_ascii_lowercase();
+    let is_row = |(at, _)| {
+        let rest = comment[at..].trim_start_matches(char::is_alphanumeric);
+        let has_amount = matches!(rest.as_bytes(), [next, b'0'..=b'9', ..] if DELIMITERS.contains(next));
+        has_amount || comment[..at].ends_with(|it: char| it.is_alphanumeric() || ".)".contains(it))
+    };
+    ensure!(
+        !comment.match_indices("tide1").filter(|&(at, _)| at > 0).any(is_row),
+        "a row may have run into a comment; give it a line of its own, or take it out of the comment"
+    );
+    Ok(())
+}
+
 /// Whether this is how a spreadsheet writes a failed formula: `#N/A`, `#DIV/0!` and so on, in the user's language.
 pub(super) fn is_failed_formula(cell: &str) -> bool {
     cell.trim().strip_prefix('#').is_some_and(|rest| {

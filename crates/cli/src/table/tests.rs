@@ -213,3 +213,12 @@ fn a_reference_that_only_begins_like_a_number_is_paid() {
         assert_pays(row, 250, "101");
     }
 }
+
+#[test]
+fn a_row_that_is_appended_to_a_comment_is_refused() {
+    for text in ["@1,5 # Ann@2,7", "@1,5 # Ann @2,7", "# so far (2027)@2,7\n@1,5", "#@1,5@2,7"] {
+        let error = format!("{:#}", read(text).expect_err(text));
+        assert!(error.contains("line 1: a row may have run into a comment"), "{text:?}: {error}");
+    }
+    assert_eq!(read("@1,5 # was @2\n# @2,7\n#\"@2\",7").unwrap().len(), 1);
+}
