@@ -38,6 +38,25 @@ async fn pages_of_any_size_add_up_to_the_statement() {
 }
 
 #[tokio::test]
+async fn a_statement_goes_on_from_just_after_any_of_its_transfers() {
+    let mut stage = Stage::new(10);
+    stage.follow(&[Conduct::Honest]).await;
+    stage.assert_true().await;
+    let page = async |from: Position| {
+        let path = format!("/v1/accounts/{}/transfers?limit=500&from={from}", shop());
+        stage.endpoint().get::<Statement>(&path).await.unwrap().transfers
+    };
+    let all = page(Position::default()).await;
+    assert!(all.iter().any(|it| it.index + 1 == it.block.header.transfers));
+    for (place, it) in all.iter().enumerate() {
+        assert_eq!(
+            page(Position { height: it.block.header.height, index: it.index + 1 }).await,
+            all[place + 1..]
+        );
+    }
+}
+
+#[tokio::test]
 async fn a_statement_stream_from_a_future_height_sends_no_page_before_that_block() {
     let mut stage = Stage::new(5);
     stage.follow(&[Conduct::Honest]).await;

@@ -127,6 +127,13 @@ async fn read(
         } else {
             places
         };
+        // The index gives whole runs of places, so `from` may lie in one and yet beyond the block's end.
+        if height == from.height
+            && from.index > 0
+            && from.index >= api.node.proof(height).await?.header.transfers
+        {
+            continue;
+        }
         for index in places.into_iter().flatten().filter(|&index| Position { height, index } >= from) {
             let (proven, proof) = match &held {
                 Some((_, proof)) if index >= proof.header.transfers => break,
