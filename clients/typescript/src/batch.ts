@@ -89,7 +89,7 @@ export class Batch {
         this.tip.note(proof.header);
         proofs.set(proof.header.height, proof);
       } else if (line.type === "final") this.#onFinal(line, proofs.get(line.height));
-      else if (line.type === "expired" || line.type === "rejected") {
+      else if (line.type === "expired" || line.type === "rejected" || line.type === "undecided") {
         const id = line.type === "expired" ? Hash.read(line.id) : ids[u64.read(line.line) - 1];
         const reason = DECLINES.find((it) => it === line.code);
         const isExpired = line.type === "expired" || line.code === "expired";

@@ -32,6 +32,8 @@ pub enum StreamEvent {
     },
     /// A line was not taken.
     Rejected(Rejection),
+    /// A line was taken, but the node cannot say what becomes of it. It may have been paid, or may yet be: send it again.
+    Undecided(Rejection),
     /// The validator is alive. If the height stands still, it is cut off or the chain has stalled.
     Heartbeat {
         /// The height of its last final block.
@@ -79,7 +81,7 @@ impl Inclusion {
     }
 }
 
-/// Why a line was not taken.
+/// Why a line was not taken, or is left undecided.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
 pub struct Rejection {
     /// The line's number in the request, from 1.

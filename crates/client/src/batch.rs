@@ -131,7 +131,8 @@ impl Client {
                 StreamEvent::Expired { id } if progress.lock().open.contains_key(&id) => {
                     codes.insert(id, Code::Expired);
                 }
-                StreamEvent::Rejected(Rejection { line, code, .. }) => {
+                StreamEvent::Rejected(Rejection { line, code, .. })
+                | StreamEvent::Undecided(Rejection { line, code, .. }) => {
                     let id = *ids
                         .get(line.wrapping_sub(1) as usize)
                         .ok_or(Fault::Wrong("no such line was sent"))?;

@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, AtomicU64, Ordering::SeqCst};
-use std::time::{Duration, Instant, UNIX_EPOCH};
+use std::time::{Duration, Instant};
 
 use parking_lot::Mutex;
 use tidewater_api::Event;
@@ -81,10 +81,8 @@ pub struct Progress {
     announced: AtomicU64,
     /// The proofs of the last few blocks announced.
     latest_proofs: watch::Sender<BTreeMap<Height, SharedProof>>,
-    /// The uptime at which it was announced, less how far its leader's clock reading then was from ours.
-    pub(crate) dated: Mutex<Option<Duration>>,
     pub(crate) senders: Mutex<Senders>,
-    pub(crate) events: broadcast::Sender<Arc<Event>>,
+    pub(crate) events: Mutex<broadcast::Sender<Arc<Event>>>,
     notices: mpsc::Sender<Notice>,
     pub(crate) metrics: Arc<Metrics>,
 }
@@ -101,9 +99,8 @@ impl Progress {
             archived: watch::Sender::new(height),
             announced: height.into(),
             latest_proofs: watch::Sender::default(),
-            dated: Mutex::default(),
             senders: Mutex::default(),
-            events: broadcast::Sender::new(MAX_UNREAD_EVENTS),
+            events: broadcast::Sender::new(MAX_UNREAD_EVENTS).into(),
             notices,
             metrics,
         };
@@ -177,9 +174,6 @@ impl Progress {
         let rounds = if matches!(proof.finality(), Finality::OneRound(_)) { 1 } else { 2 };
         let direct = proof.is_direct();
         self.announced.store(header.height, SeqCst);
-        let age =
-            UNIX_EPOCH.elapsed().unwrap_or_default().abs_diff(Duration::from_millis(header.time.leader_ms));
-        *self.dated.lock() = uptime().checked_sub(age);
         self.notify(Notice::Final { block: block.clone(), proof: proof.clone(), at })?;
 
         self.latest_proofs.send_modify(|proofs| {
@@ -192,10 +186,10 @@ impl Progress {
         Ok(())
     }
 
-    /// The chain goes on from `height`. The blocks up to it will not be announced.
-    pub fn leap(&self, height: Height) -> anyhow::Result<()> {
+    /// The chain goes on from `height`. The blocks up to it will not be announced, so every stream of events ends.
+    pub fn leap(&self, height: Height) {
         self.announced.store(height, SeqCst);
-        self.notify(Notice::DroppedAll(Admission::CatchingUp))
+        *self.events.lock() = broadcast::Sender::new(MAX_UNREAD_EVENTS);
     }
 
     /// Whether catching up must wait for the API.
@@ -222,7 +216,7 @@ impl Progress {
     /// Tells those who watch the events.
     pub fn publish(&self, event: Event) {
         // It fails only if nobody is watching.
-        let _ = self.events.send(Arc::new(event));
+        let _ = self.events.lock().send(Arc::new(event));
     }
 }
 

@@ -29,7 +29,7 @@ pub enum Note {
     Queued(Vec<TransferId>),
     /// These transfers were pending here, and can now never take effect. Clients are told so from the archive.
     Expired(Vec<TransferId>),
-    /// These transfers were pending here, became unpayable, and are with no leader any more. Each has its last verdict.
+    /// These transfers are no longer pending here, for they became unpayable or a leap has settled them. Each has its last verdict.
     Dropped(Vec<(TransferId, Admission)>),
     /// This leader closed a block.
     Closed(BlockId),

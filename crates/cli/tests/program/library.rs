@@ -55,6 +55,7 @@ async fn a_stream_gets_receipts_and_the_blocks_resume_at_another_validator() {
             }
             StreamEvent::Rejected(rejection) => rejected.push((rejection.line, rejection.code)),
             StreamEvent::Expired { id } => panic!("{id} expired"),
+            StreamEvent::Undecided(line) => panic!("{line:?} is undecided"),
             StreamEvent::Heartbeat { .. } => {}
         }
     }

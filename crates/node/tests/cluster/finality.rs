@@ -97,6 +97,7 @@ async fn a_stream_answers_every_line_once() {
                         others.push((3, Code::Expired))
                     }
                     StreamEvent::Expired { id } => panic!("{id} has not expired"),
+                    StreamEvent::Undecided(line) => panic!("{line:?} is undecided"),
                     StreamEvent::Rejected(Rejection { line, code: Code::Busy, retry_after_ms, .. })
                         if may_be_busy =>
                     {

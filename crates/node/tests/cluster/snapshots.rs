@@ -85,7 +85,7 @@ impl Machine for Absentee {
 }
 
 #[tokio::test]
-async fn a_leap_sends_waiting_clients_to_ask_again_and_then_tells_them_what_became_of_their_transfers() {
+async fn a_leap_tells_waiting_clients_what_became_of_their_transfers() {
     let mut cluster = Cluster::with(5, Parameters { replay_window: 64, ..Parameters::default() });
     let switch = Arc::<AtomicBool>::default();
     let is_cut_off = switch.clone();
@@ -107,14 +107,14 @@ async fn a_leap_sends_waiting_clients_to_ask_again_and_then_tells_them_what_beca
             switch.store(false, Relaxed);
             receipt
         });
-    assert_eq!((of_paid.code(), of_lost.code()), (Code::CatchingUp, Code::CatchingUp));
+    assert_eq!(of_lost.code(), Code::Expired);
 
     cluster.wait_for(0, |status| status.healthy && status.height > height + 64).await;
-    let headers = [receipt, cluster.submit(0, &paid).await].map(|reply| match reply.json() {
+    let headers = [receipt, of_paid, cluster.submit(0, &paid).await].map(|reply| match reply.json() {
         TransferStatus::Final { receipt, .. } => receipt.block.header,
         other => panic!("{other:?}"),
     });
-    assert_eq!(headers[0], headers[1]);
+    assert_eq!(headers, [headers[0]; 3]);
     assert_eq!(cluster.submit(0, &lost).await.code(), Code::Expired);
 }
 

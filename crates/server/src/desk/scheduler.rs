@@ -185,6 +185,7 @@ mod tests {
                 asker: Default::default(),
                 client: self.answers.0.clone(),
                 seat: Seats::default().try_take(&self.caller.reputation).unwrap(),
+                is_taken: false,
             };
             scheduler.join(&self.caller, (0..count as u64).map(waiter).collect()).now_or_never().is_some()
         }
@@ -201,9 +202,9 @@ mod tests {
         assert!(flooders.iter().all(|flooder| flooder.send(&scheduler, MAX_BATCH)));
         // Judges a batch, and counts the merchant's part of it.
         let serve = |queue| {
-            let (good, bad): (Vec<_>, _) =
+            let (mut good, bad): (Vec<_>, _) =
                 scheduler.next_batch(queue).into_iter().partition(|w| merchant.sent(w));
-            good.iter().for_each(|waiter| waiter.admit(true));
+            good.iter_mut().for_each(|waiter| waiter.admit(true));
             bad.into_iter().for_each(|waiter| waiter.answer(Outcome::rejected(Code::InsufficientFunds)));
             good.len()
         };

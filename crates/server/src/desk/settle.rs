@@ -3,22 +3,40 @@
 use std::collections::{BTreeMap, HashMap};
 use std::iter::from_fn;
 use std::sync::Arc;
+use std::time::Duration;
 
 use futures_util::future::{join, join_all};
 use tidewater_api::{Code, Problem};
 use tidewater_archive::Question;
 use tidewater_chain::{Height, Receipt, TransferId};
 use tidewater_store::{Archive, Error};
+use tokio::time::{Instant, sleep};
 
 use super::{Outcome, Placed, Waiter};
-use crate::backend::explain;
+use crate::backend::{RETRY_AFTER, explain};
 use crate::service::{Proven, Service};
+
+/// For so long the archive is asked again after a transfer that was taken here. Just after a leap it cannot answer yet.
+const PERSISTENCE: Duration = Duration::from_secs(30);
 
 /// Answers transfers that, as of `height`, are either final or past their last height.
 ///
 /// This is the only place that says "expired", and it takes nobody's word for it: the archive must be complete up
 /// to the transfer's last height, and lack it.
-pub(super) async fn settle(node: Arc<Service>, height: Height, waiters: Vec<Waiter>) {
+pub(super) async fn settle(node: Arc<Service>, height: Height, mut waiters: Vec<Waiter>) {
+    let began = Instant::now();
+    while began.elapsed() < PERSISTENCE {
+        waiters = try_to_settle(&node, height, waiters).await;
+        if waiters.is_empty() {
+            return;
+        }
+        sleep(RETRY_AFTER).await;
+    }
+    waiters.into_iter().for_each(|waiter| waiter.answer(Outcome::Undecided(Code::Unavailable)));
+}
+
+/// Returns those for which to try again, as do its parts.
+async fn try_to_settle(node: &Service, height: Height, waiters: Vec<Waiter>) -> Vec<Waiter> {
     let ids: Vec<_> = waiters.iter().map(|waiter| waiter.id).collect();
     let places: Result<Vec<_>, _> =
         node.read(height, move |archive| ids.iter().map(|id| locate(archive, id)).collect()).await;
@@ -34,15 +52,16 @@ pub(super) async fn settle(node: Arc<Service>, height: Height, waiters: Vec<Wait
             Place::At(height, index) => {
                 held.entry(asker.origin).or_default().entry(height).or_default().push((waiter, index))
             }
-            Place::NotFrom(first) if may_lie_below(&node, first, expires) => {
+            Place::NotFrom(first) if may_lie_below(node, first, expires) => {
                 old.entry(asker).or_default().push((waiter, first))
             }
             Place::NotFrom(_) => answer_absent(waiter, height),
         }
     }
-    let held = held.into_values().map(|blocks| settle_held(&node, blocks));
-    let old = old.into_iter().map(|(asker, waiters)| asker.scope(settle_archived(&node, height, waiters)));
-    join(join_all(held), join_all(old)).await;
+    let held = held.into_values().map(|blocks| settle_held(node, blocks));
+    let old = old.into_iter().map(|(asker, waiters)| asker.scope(settle_archived(node, height, waiters)));
+    let (held, old) = join(join_all(held), join_all(old)).await;
+    held.into_iter().chain(old).flatten().collect()
 }
 
 fn answer_absent(waiter: Waiter, height: Height) {
@@ -71,7 +90,7 @@ fn may_lie_below(node: &Service, first: Height, expires: Height) -> bool {
 }
 
 /// Asks the coded archive after one transfer at a time. A block that it gives answers all others in it too.
-async fn settle_archived(node: &Service, height: Height, mut waiters: Vec<(Waiter, Height)>) {
+async fn settle_archived(node: &Service, height: Height, mut waiters: Vec<(Waiter, Height)>) -> Vec<Waiter> {
     while let Some((waiter, before)) = waiters.pop() {
         if waiter.client.is_closed() {
             continue;
@@ -93,9 +112,11 @@ async fn settle_archived(node: &Service, height: Height, mut waiters: Vec<(Waite
             }
         }
     }
+    Vec::new()
 }
 
-async fn settle_held(node: &Service, blocks: BTreeMap<Height, Vec<(Waiter, u32)>>) {
+async fn settle_held(node: &Service, blocks: BTreeMap<Height, Vec<(Waiter, u32)>>) -> Vec<Waiter> {
+    let mut again = Vec::new();
     let mut rest = Vec::from_iter(blocks.into_iter().flat_map(|(height, mut found)| {
         found.sort_by_key(|(_, index)| *index);
         found.into_iter().map(move |(waiter, index)| (height, index, waiter))
@@ -123,10 +144,11 @@ async fn settle_held(node: &Service, blocks: BTreeMap<Height, Vec<(Waiter, u32)>
             Err(problem) => {
                 let refused =
                     from_fn(|| rest.next_if(|(at, ..)| *at == height || problem.code == Code::Busy));
-                reject(refused.map(|(.., waiter)| waiter), &problem);
+                again.extend(reject(refused.map(|(.., waiter)| waiter), &problem));
             }
         }
     }
+    again
 }
 
 /// The receipt of the transfer `id`, if it is final at `height`.
@@ -159,6 +181,10 @@ pub(crate) async fn receipt(
     Ok(Some(Receipt { transfer, index, path: proven.path(index), block: Arc::unwrap_or_clone(proof) }))
 }
 
-fn reject(waiters: impl IntoIterator<Item = Waiter>, problem: &Problem) {
-    waiters.into_iter().for_each(|waiter| waiter.answer(Outcome::rejected(problem.code)));
+/// Returns those that were taken, and whose clients still wait.
+fn reject(waiters: impl IntoIterator<Item = Waiter>, problem: &Problem) -> Vec<Waiter> {
+    let (taken, others): (Vec<_>, _) =
+        waiters.into_iter().partition(|it| it.is_taken && !it.client.is_closed());
+    others.into_iter().for_each(|waiter| waiter.answer(Outcome::rejected(problem.code)));
+    taken
 }

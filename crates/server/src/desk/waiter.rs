@@ -21,6 +21,8 @@ pub(crate) struct Waiter {
     /// Bounded by the seats.
     pub(crate) client: mpsc::UnboundedSender<Answer>,
     pub(crate) seat: Seat,
+    /// Whether the machine has admitted it. From then on it may be paid, whatever happens here.
+    pub(crate) is_taken: bool,
 }
 
 pub(crate) struct Answer {
@@ -42,7 +44,12 @@ pub(crate) enum Outcome {
     Pending,
     Final(Placed),
     Expired,
-    Rejected { code: Code, retry_after: Option<Duration> },
+    Rejected {
+        code: Code,
+        retry_after: Option<Duration>,
+    },
+    /// It was taken, and for this reason there is no saying what becomes of it.
+    Undecided(Code),
 }
 
 impl Outcome {
@@ -56,7 +63,7 @@ impl Outcome {
             // It was final before it came.
             Self::Final(placed) => placed.final_at.is_none(),
             Self::Expired => true,
-            Self::Rejected { code, .. } => !code.is_transient(),
+            Self::Rejected { code, .. } | Self::Undecided(code) => !code.is_transient(),
         }
     }
 
@@ -66,7 +73,7 @@ impl Outcome {
             Self::Pending => "pending",
             Self::Final(_) => "final",
             Self::Expired => "expired",
-            Self::Rejected { code, .. } => code.name(),
+            Self::Rejected { code, .. } | Self::Undecided(code) => code.name(),
         }
     }
 }
@@ -114,6 +121,10 @@ impl Placed {
 impl Waiter {
     /// Gives the last answer. The client may have left.
     pub(super) fn answer(self, outcome: Outcome) {
+        let outcome = match outcome {
+            Outcome::Rejected { code, .. } if self.is_taken => Outcome::Undecided(code),
+            other => other,
+        };
         if outcome.was_in_vain() {
             self.seat.reputation.lower();
         }
@@ -126,7 +137,8 @@ impl Waiter {
     }
 
     /// The machine has taken the transfer. A copy of one that waits already costs its sender nothing, and so is held against it.
-    pub(super) fn admit(&self, is_new: bool) {
+    pub(super) fn admit(&mut self, is_new: bool) {
+        self.is_taken = true;
         if is_new {
             self.seat.reputation.raise()
         } else {

@@ -63,7 +63,7 @@ pub(super) async fn serve(intake: Arc<Intake>, mut notices: Notices) {
 impl Waiting {
     fn judge(&mut self, verdicts: impl IntoIterator<Item = (Waiter, Admission)>) {
         let mut settled = BTreeMap::<Height, Vec<Waiter>>::new();
-        for (waiter, verdict) in verdicts {
+        for (mut waiter, verdict) in verdicts {
             match verdict {
                 Admission::Pending => {
                     let waiters = self.pending.entry(waiter.id).or_default();

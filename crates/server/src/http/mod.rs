@@ -19,11 +19,15 @@ mod parameters;
 mod proposals;
 mod queries;
 mod room;
+#[cfg(test)]
+mod scene;
 mod server;
 mod snapshots;
 mod socket;
 mod statements;
 mod stream;
+#[cfg(test)]
+mod tests;
 mod transfers;
 mod upload;
 mod watch;

@@ -17,8 +17,8 @@ use crate::backend::explain;
 
 /// An account's final balance.
 ///
-/// It reflects every receipt that this validator has given. Without `min_height`, a node whose last block is over six slots old
-/// first passes a read barrier, or else says `catching_up`.
+/// It reflects every receipt that this validator has given. Without `min_height`, a node that has passed no read barrier for six slots
+/// first passes one, or else says `catching_up`.
 #[utoipa::path(get, path = "/v1/accounts/{address}", tag = "chain",
     params(("address" = Address, Path), MinHeightQuery),
     responses((status = 200, description = "The balance", body = Account)))]
@@ -111,7 +111,8 @@ pub(super) async fn evidence(State(api): Shared) -> Response {
 
 /// Certificates and final blocks, as they happen.
 ///
-/// This is for watching, and has no memory: it ends if the client falls behind. `/v1/blocks` misses nothing.
+/// This is for watching, and has no memory: it ends if the client falls behind, or the node leaps over blocks.
+/// `/v1/blocks` misses nothing.
 /// It opens once the validator has caught up, which may be before it serves.
 #[utoipa::path(get, path = "/v1/events", tag = "validator",
     responses((status = 200, description = "One event a line, without end", body = Event, content_type = NDJSON)))]

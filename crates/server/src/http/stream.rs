@@ -33,7 +33,7 @@ const HEADER_BYTES: usize = 450;
 /// Submit many transfers, and stream their receipts.
 ///
 /// Send one transfer a line, and read the answers while you send. Every line that is not blank gets one `final`,
-/// `expired` or `rejected`. The answer ends when the input has ended and all of it is answered.
+/// `expired`, `rejected` or `undecided`. The answer ends when the input has ended and all of it is answered.
 #[utoipa::path(post, path = "/v1/transfers/stream", tag = "transfers", params(ProofQuery),
     request_body(content = Transfer, content_type = NDJSON),
     responses((status = 200, description = "One event a line", body = StreamEvent, content_type = NDJSON)))]
@@ -118,6 +118,7 @@ impl Input {
             asker,
             client: self.client.clone(),
             seat,
+            is_taken: false,
         });
         self.api.desk.submit(&self.caller, waiters.collect()).await;
     }
@@ -174,7 +175,7 @@ impl Output {
                 // Only a long proof needs room.
                 match self.api.room.take(proof.descendants.len() * HEADER_BYTES) {
                     Ok(room) => chunk.room.extend(room),
-                    Err(code) => answer.outcome = Outcome::rejected(code),
+                    Err(code) => answer.outcome = Outcome::Undecided(code),
                 }
             }
             names.push(answer.outcome.name());
@@ -206,6 +207,12 @@ impl Output {
                 let retry_after_ms = retry_after.map(|wait| wait.as_millis() as u64);
                 StreamEvent::Rejected(Rejection { line: line.unwrap_or_default(), id, code, retry_after_ms })
             }
+            (Outcome::Undecided(code), id) => StreamEvent::Undecided(Rejection {
+                line: line.unwrap_or_default(),
+                id,
+                code,
+                retry_after_ms: None,
+            }),
             _ => return,
         };
         write_line(&event, chunk);

@@ -61,6 +61,9 @@ pub(super) async fn submit(
             Ok(Json(paid(id, placed.into_receipt(transfer), form)).into_response())
         }
         Outcome::Expired => Err(Code::Expired.into()),
+        Outcome::Undecided(code) => {
+            Err(explain(code, "the transfer was passed on, and may take effect all the same").into())
+        }
         Outcome::Rejected { code, retry_after: None } => Err(code.into()),
         Outcome::Rejected { code, retry_after: Some(wait) } => {
             Err(Problem::from(code).retry_after(wait).into())
@@ -91,6 +94,7 @@ async fn wait(
             asker: Asker::current(),
             client,
             seat: api.desk.seat(caller).await,
+            is_taken: false,
         };
         api.desk.submit(caller, vec![waiter]).await;
         answers.recv().await

@@ -1,5 +1,6 @@
 //! All that the API may read and do, and whether it is current enough to answer.
 
+mod freshness;
 mod reads;
 mod receipts;
 
@@ -7,15 +8,16 @@ use std::num::NonZeroU32;
 use std::sync::Arc;
 use std::sync::atomic::Ordering::SeqCst;
 
-use tidewater_api::{BarrierQuery, Code, Event, MinHeightQuery, Problem};
+use parking_lot::Mutex;
+use tidewater_api::{BarrierQuery, Code, Event};
 use tidewater_archive::MAX_QUESTIONS;
 use tidewater_chain::{Chain, Evidence, Height, SharedProof};
 use tidewater_store::Archive;
 use tokio::sync::broadcast;
-use tokio::time::timeout;
 
+use self::freshness::Freshness;
 pub(crate) use self::receipts::Proven;
-use crate::backend::{Backend, RETRY_AFTER, explain};
+use crate::backend::{Backend, RETRY_AFTER};
 use crate::gate::Gate;
 use crate::metrics::Metrics;
 use crate::progress::Progress;
@@ -25,8 +27,6 @@ use crate::vigil::{LOOK_INTERVAL, uptime};
 
 /// Fewer than the threads that read the archive, so that readers of whole blocks cannot hold up every other read.
 pub(crate) const MAX_BLOCK_READS: usize = 2;
-/// A node whose last block is older than so many slots must pass a barrier before it answers a plain read. That outlasts a dead leader.
-const RECENT_SLOTS: u32 = 6;
 
 /// All that the API may read and do.
 pub struct Service {
@@ -45,6 +45,7 @@ pub struct Service {
     /// For questions to the coded archive.
     seats: Gate,
     progress: Arc<Progress>,
+    freshness: Mutex<Freshness>,
 }
 
 impl Service {
@@ -69,6 +70,7 @@ impl Service {
             section_reads: Gate::new(MAX_BLOCK_READS, 1),
             seats: Gate::new(MAX_QUESTIONS, 1),
             progress,
+            freshness: Mutex::default(),
         }
     }
 
@@ -99,20 +101,6 @@ impl Service {
         }
     }
 
-    /// See [`Backend::barrier`].
-    pub(crate) async fn barrier(&self, query: BarrierQuery) -> Result<Height, Problem> {
-        let reason = "it cannot confirm that it has the latest block: it is cut off or behind, or the chain has stalled";
-        timeout(query.wait(), self.backend.barrier(query.hops()))
-            .await
-            .map_err(|_| explain(Code::CatchingUp, reason))?
-    }
-
-    /// Whether a read must wait for a barrier: it names no height, and the last block is too old to pass for the latest.
-    pub(crate) fn needs_barrier(&self, query: MinHeightQuery) -> bool {
-        let is_old = |dated| uptime() > dated + self.chain.slot_time() * RECENT_SLOTS;
-        query.min_height.is_none() && self.progress.dated.lock().is_none_or(is_old)
-    }
-
     /// The height of the last final block. No read may answer from an earlier one.
     pub(crate) fn height(&self) -> Height {
         self.progress.height()
@@ -123,7 +111,7 @@ impl Service {
     }
 
     pub(crate) fn events(&self) -> broadcast::Receiver<Arc<Event>> {
-        self.progress.events.subscribe()
+        self.progress.events.lock().subscribe()
     }
 
     /// See [`Progress::wait_until_archived`].

@@ -86,6 +86,9 @@ impl Forwarder {
             if let Some(verdict) = verdict {
                 verdict
             } else if self.outbox.is_pending(id, height) {
+                if self.outbox.reconsider(ledger, id, sizes.0) == Some(Ok(true)) {
+                    self.courier.push_old(self.outbox.recall(vec![*id]), |id| self.outbox.is_piled(id));
+                }
                 Admission::Pending
             } else if let Err(rejection) =
                 ledger.check_funds(payment, self.outbox.promised_by(&payment.sender))
@@ -111,8 +114,10 @@ impl Forwarder {
         self.outbox.on_final(block);
     }
 
-    pub(crate) fn on_leap(&mut self, ledger: &Ledger) {
-        self.outbox.on_leap(ledger);
+    pub(crate) fn on_leap(&mut self, cx: &mut Context, ledger: &Ledger) {
+        let verdict = Admission::Settled { height: ledger.tip().height };
+        cx.effects
+            .note(Note::Dropped(self.outbox.on_leap(ledger).into_iter().map(|id| (id, verdict)).collect()));
     }
 
     /// `queue` is how long our next transfer would wait at `from`.
@@ -228,20 +233,16 @@ impl Forwarder {
             closed_at.filter(|_| !self.outbox.is_congested(cx.now) && !self.courier.is_kept_waiting(cx.now));
         let was_passed_over =
             |window, sent_at| window == target && Some(sent_at + cx.timing.overdue) <= closed_at;
-        let missing = self.outbox.missing(may_stand, missed, was_passed_over);
-        let dropped = self.outbox.drop_unpayable(view.ledger(), &missing);
-        cx.effects.count(Counter::Reforwarded, missing.len() - dropped.len());
+        let mut missing = self.outbox.missing(may_stand, missed, was_passed_over);
+        let dropped = self.outbox.drop_unpayable(view.ledger(), &mut missing, cx.full_block());
+        cx.effects.count(Counter::Reforwarded, missing.len());
         self.courier.push_old(self.outbox.recall(missing), |id| self.outbox.is_piled(id));
         let expired = self.outbox.review(view.ledger());
         if !expired.is_empty() {
             cx.effects.note(Note::Expired(expired));
         }
         if !dropped.is_empty() {
-            // Of one that can be paid again there is nothing to say but that it should be sent again.
-            let again = Admission::Busy { retry_after: cx.timing.slot };
-            let explain =
-                |(id, funds): (_, Result<_, _>)| (id, funds.map_or_else(Admission::from, |()| again));
-            cx.effects.note(Note::Dropped(dropped.into_iter().map(explain).collect()));
+            cx.effects.note(Note::Dropped(dropped.into_iter().map(|(id, why)| (id, why.into())).collect()));
         }
     }
 }

@@ -1,9 +1,9 @@
 //! Our clients' transfers, looked after until each is final or expired.
 //!
-//! One that a final block leaves unpayable takes no room from others, and is never sent again: or two transfers that
-//! empty and refill an account would send thousands round. A leader may still hold it and pay it, so it is dropped, and
-//! its client told, only when that leader's window is over. Clients decide how many transfers there are, so they are gone
-//! through a part at a time.
+//! One that a final block leaves unpayable is set aside, and takes no room from others. A leader may still hold it and pay
+//! it, so it is judged again when that leader's window is over, and only then dropped. If it can be paid by then, it goes on
+//! as soon as a new one would find room. Clients decide how many transfers there are, so they are gone through a part at a
+//! time.
 
 use std::cmp::Reverse;
 use std::collections::{HashMap, VecDeque};
@@ -153,12 +153,14 @@ impl Outbox {
         unsent: usize,
         (full_block, equal_share): (usize, usize),
     ) -> bool {
-        let is_light = || self.count_of(sender) < LIGHT_SENDER;
-        let fits = |held: usize, room: usize| held < room * 3 / 4 || (held < room && is_light());
         let small_room = self.usual_per_block() * USUAL_BLOCKS + equal_share * EQUAL_BLOCKS;
         self.pending.len() < PENDING_BLOCKS * full_block
-            && fits(self.tally.waiting, WAITING_BLOCKS * full_block)
-            && (!self.is_congested(now) || fits(unsent.min(self.tally.waiting), small_room))
+            && self.fits(sender, self.tally.waiting, WAITING_BLOCKS * full_block)
+            && (!self.is_congested(now) || self.fits(sender, unsent.min(self.tally.waiting), small_room))
+    }
+
+    fn fits(&self, sender: &Address, held: usize, room: usize) -> bool {
+        held < room * 3 / 4 || (held < room && self.count_of(sender) < LIGHT_SENDER)
     }
 
     /// Gets ready to be asked about each of these.
@@ -257,18 +259,39 @@ impl Outbox {
         missing.map(|(id, _)| *id).collect()
     }
 
-    /// Takes out the unpayable among `ids`, each with what the ledger says of it by now.
+    /// Judges a transfer again if it was set aside, and says whether it is on its way now. One that lacks only room stays aside.
+    pub(super) fn reconsider(
+        &mut self,
+        ledger: &Ledger,
+        id: &TransferId,
+        full_block: usize,
+    ) -> Option<Result<bool, Rejection>> {
+        let payment = self.pending.get(id).filter(|it| it.stage == Stage::Unpayable)?.transfer.payment;
+        let funds = ledger.check_funds_among(&payment, self.promised_by(&payment.sender));
+        let goes_on =
+            funds.map(|()| self.fits(&payment.sender, self.tally.waiting, WAITING_BLOCKS * full_block));
+        if goes_on == Ok(true) {
+            self.tally.restage(&mut self.pending[id], Stage::Waiting);
+        }
+        Some(goes_on)
+    }
+
+    /// Takes out those of the `missing` that are still unpayable, each with the reason. Leaves in `missing` what is to be sent.
     pub(super) fn drop_unpayable(
         &mut self,
         ledger: &Ledger,
-        ids: &[TransferId],
-    ) -> Vec<(TransferId, Result<(), Rejection>)> {
-        let take_out = |id: &TransferId| {
-            let payment = self.pending.get(id).filter(|it| it.stage == Stage::Unpayable)?.transfer.payment;
-            self.remove(id);
-            Some((*id, ledger.check_funds_among(&payment, self.promised_by(&payment.sender))))
-        };
-        ids.iter().filter_map(take_out).collect()
+        missing: &mut Vec<TransferId>,
+        full_block: usize,
+    ) -> Vec<(TransferId, Rejection)> {
+        let mut dropped = Vec::new();
+        missing.retain(|id| {
+            self.reconsider(ledger, id, full_block).unwrap_or(Ok(true)).unwrap_or_else(|rejection| {
+                self.remove(id);
+                dropped.push((*id, rejection));
+                false
+            })
+        });
+        dropped
     }
 
     /// Holds the transfers up for review against the final state, and moves on to the next ones. Returns the expired.
@@ -286,8 +309,18 @@ impl Outbox {
                 if turn(pending.judged_at) < turn(height) { &mut sample } else { &mut rest }.push(place);
             }
         }
+        expired.iter().for_each(|id| self.tally.restage(&mut self.pending[id], Stage::Unpayable));
         if self.judge(ledger, &sample) {
             self.judge(ledger, &rest);
+            // Some may have failed only beside others that have failed since.
+            for &place in sample.iter().chain(&rest).rev() {
+                let Pending { transfer: Transfer { payment, .. }, stage, .. } = &self.pending[place];
+                if *stage == Stage::Unpayable
+                    && ledger.check_funds_among(payment, self.promised_by(&payment.sender)).is_ok()
+                {
+                    self.tally.restage(&mut self.pending[place], Stage::Waiting);
+                }
+            }
         }
         expired.iter().for_each(|id| _ = self.remove(id));
         expired
@@ -335,15 +368,18 @@ impl Outbox {
         }
     }
 
-    /// Forgets in silence all that the blocks which a leap has passed over may hold.
-    pub(super) fn on_leap(&mut self, ledger: &Ledger) {
+    /// Takes out all that the blocks which a leap has passed over may hold.
+    pub(super) fn on_leap(&mut self, ledger: &Ledger) -> Vec<TransferId> {
+        let mut settled = Vec::new();
         self.pending.retain(|id, Pending { transfer: Transfer { payment, .. }, stage, .. }| {
             let is_open = payment.expires > ledger.tip().height && !ledger.is_spent(id, payment.expires);
             if !is_open {
                 self.tally.subtract(payment, *stage);
+                settled.push(*id);
             }
             is_open
         });
+        settled
     }
 
     fn remove(&mut self, id: &TransferId) -> bool {

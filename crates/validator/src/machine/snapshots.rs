@@ -54,7 +54,7 @@ impl Validator {
         (self.cx.tip_slot, self.tip_since) = (ledger.tip().slot, self.cx.now);
         self.cx.effects.push(Command::Leap(Box::new(ledger.snapshot())));
         self.cx.effects.count(Counter::SnapshotsJoined, 1);
-        self.forwarder.on_leap(&ledger);
+        self.forwarder.on_leap(&mut self.cx, &ledger);
         self.blocks.executor.leap(&self.cx, *ledger);
         self.committer.on_leap();
         self.on_new_tip();

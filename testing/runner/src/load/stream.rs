@@ -223,7 +223,8 @@ impl Reader {
             }
             StreamEvent::Final(receipt) => self.unchecked.push(receipt),
             StreamEvent::Expired { id } => self.merchant.lock().expired(self.route, id, now_us()),
-            StreamEvent::Rejected(Rejection { id, code, retry_after_ms, .. }) => {
+            StreamEvent::Rejected(Rejection { id, code, retry_after_ms, .. })
+            | StreamEvent::Undecided(Rejection { id, code, retry_after_ms, .. }) => {
                 if let Some(id) = id {
                     self.merchant.lock().rejected(self.route, id, code, retry_after_ms, now_us());
                 }

@@ -63,9 +63,13 @@ impl Desk {
     }
 
     /// Their window is over. Returns what the ledger says of each that is dropped.
-    fn end_window(&mut self) -> Vec<Result<(), Rejection>> {
-        let ids = Vec::from_iter(self.outbox.pending.keys().copied());
-        self.outbox.drop_unpayable(&self.ledger, &ids).into_iter().map(|(_, funds)| funds).collect()
+    fn end_window(&mut self) -> Vec<Rejection> {
+        let mut ids = Vec::from_iter(self.outbox.pending.keys().copied());
+        self.outbox
+            .drop_unpayable(&self.ledger, &mut ids, DEFAULT_BLOCK_LIMIT)
+            .into_iter()
+            .map(|(_, why)| why)
+            .collect()
     }
 
     fn has_room(&self) -> bool {
@@ -82,7 +86,7 @@ fn unpayable_transfers_make_nobody_busy_and_are_kept_only_while_a_leader_may_pay
     desk.review_all();
     assert!(desk.has_room());
     assert_eq!(desk.outbox.len(), 3 * DEFAULT_BLOCK_LIMIT);
-    assert_eq!(desk.end_window(), [Err(Rejection::InsufficientFunds); 3 * DEFAULT_BLOCK_LIMIT]);
+    assert_eq!(desk.end_window(), [Rejection::InsufficientFunds; 3 * DEFAULT_BLOCK_LIMIT]);
     assert_eq!(desk.outbox.len(), 0);
 }
 
@@ -96,7 +100,7 @@ fn only_as_many_are_sent_again_as_can_be_paid_together() {
 }
 
 #[test]
-fn emptying_and_refilling_an_account_sends_nothing_round_and_nobody_is_told_that_it_is_empty() {
+fn emptying_and_refilling_an_account_sends_nothing_again_within_a_window_and_loses_nothing() {
     let mut desk = Desk::new();
     desk.submit(10, 1, 100);
     for parties in [[1, 2], [2, 1]] {
@@ -104,7 +108,31 @@ fn emptying_and_refilling_an_account_sends_nothing_round_and_nobody_is_told_that
         desk.review_all();
         assert_eq!(desk.outbox.tally.waiting, 0);
     }
-    assert_eq!(desk.end_window(), [Ok(()); 10]);
+    assert_eq!((desk.end_window().len(), desk.outbox.tally.waiting), (0, 10));
+}
+
+#[test]
+fn transfers_that_can_be_paid_again_wait_for_room_and_leave_light_senders_theirs() {
+    let mut desk = Desk::new();
+    desk.submit(3 * DEFAULT_BLOCK_LIMIT, 1, 100);
+    for parties in [[1, 2], [2, 1]] {
+        desk.pay_elsewhere(parties, BALANCE);
+        desk.review_all();
+    }
+    assert_eq!((desk.end_window().len(), desk.outbox.len()), (0, 3 * DEFAULT_BLOCK_LIMIT));
+    assert!(desk.has_room());
+}
+
+#[test]
+fn a_payable_transfer_goes_on_beside_one_of_its_sender_that_is_unpayable_or_has_expired() {
+    for (amount, expires) in [(9_000, 100), (4_500, 1)] {
+        let mut desk = Desk::new();
+        desk.submit(1, amount, expires);
+        desk.submit(1, 1_000, 100);
+        desk.pay_elsewhere([0, 1], BALANCE - 5_000);
+        desk.review_all();
+        assert_eq!(desk.outbox.promised_by(&desk.test.allocations[0].address), (1, 1_000));
+    }
 }
 
 #[test]

@@ -1,0 +1,62 @@
+//! What the routes say when the node cannot know.
+
+use std::sync::atomic::Ordering::SeqCst;
+use std::time::UNIX_EPOCH;
+
+use serde_json::Value;
+use tidewater_chain::{Block, BlockTime, FinalityProof, Header};
+use tidewater_validator::Admission;
+use tokio::time::{sleep, timeout};
+
+use super::scene::Scene;
+use super::*;
+use crate::Notice;
+use crate::asker::Asker;
+
+async fn whole(response: Response) -> Bytes {
+    let body = to_bytes(response.into_body(), usize::MAX);
+    timeout(Duration::from_secs(60), body).await.expect("the answer ends").unwrap()
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_line_that_was_taken_is_never_called_rejected() {
+    let scene = Scene::new().await;
+    for verdict in [Admission::Banned, Admission::CatchingUp, Admission::InsufficientFunds] {
+        let line = to_json(&scene.test.transfer(0, 1, 1, 0, 250));
+        let stream = scene.ask(Asker::default(), "/v1/transfers/stream", Some(line)).await;
+        sleep(Duration::from_secs(1)).await;
+        scene.backend.progress.notify(Notice::DroppedAll(verdict)).unwrap();
+        let lines = whole(stream).await;
+        let events = serde_json::Deserializer::from_slice(&lines).into_iter::<Value>();
+        let types = events.map(|it| it.unwrap()["type"].take()).filter(|it| it != "heartbeat");
+        assert_eq!(Vec::from_iter(types), ["undecided"], "{verdict:?}");
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_stream_of_events_ends_at_a_leap() {
+    let scene = Scene::new().await;
+    scene.backend.progress.caught_up.store(true, SeqCst);
+    let events = scene.ask(Asker::default(), "/v1/events", None).await;
+    scene.backend.progress.leap(50);
+    assert_eq!(whole(events).await, "");
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_recent_barrier_vouches_for_a_plain_balance_and_a_block_that_is_dated_now_does_not() {
+    let scene = Scene::new().await;
+    let (chain_id, now) = (scene.test.chain.id(), UNIX_EPOCH.elapsed().unwrap().as_millis() as u64);
+    let time = BlockTime { leader_ms: now, ..Header::GENESIS.time };
+    let block = Block::seal_at(&chain_id, 1, &Header::GENESIS, time, 1, Default::default());
+    let finality = scene.test.finality(block.id());
+    let proof = Arc::new(FinalityProof { header: *block.header(), descendants: Vec::new(), finality });
+    scene.backend.progress.announce(block.into(), proof.into(), |_| None).unwrap();
+
+    let path = format!("/v1/accounts/{}", scene.test.allocations[0].address);
+    let status = async || scene.ask(Asker::default(), &path, None).await.status();
+    assert_eq!(status().await, 503);
+    scene.backend.barriers.add_permits(1);
+    let asked_at = std::time::Instant::now();
+    assert_eq!(status().await, 200);
+    assert!(status().await == 200 || asked_at.elapsed() > scene.test.chain.slot_time() * 6);
+}
