@@ -17,6 +17,8 @@ use self::ceiling::Ceiling;
 
 /// A clock agrees with the chain if it is this near the last final block's time.
 const NEAR_MS: i128 = 10_000;
+/// The two clocks are not read at one instant, so one setting can seem to differ from itself by this much.
+const WAVER_MS: i128 = 500;
 /// A jump that lasts this long is believed even against the chain.
 const DOUBT: Duration = Duration::from_secs(120);
 
@@ -45,8 +47,10 @@ pub(crate) struct Clock {
     believed: Option<Setting>,
     /// A setting that is not believed, and the uptime at which it was first read.
     doubted: Option<(Setting, Duration)>,
-    /// Whether the chain has ever agreed with it. Until then a jump most likely sets it right, as after a boot.
-    has_agreed: bool,
+    /// The last setting that the chain has agreed with. Until there is one, a jump most likely sets it right, as after a boot.
+    agreed: Option<Setting>,
+    /// The chain's time at the last reading.
+    chain_ms: Option<UnixMs>,
     /// Only where the chain's time cannot leap back.
     ceiling: Option<Ceiling>,
     has_warned: bool,
@@ -55,7 +59,15 @@ pub(crate) struct Clock {
 impl Clock {
     pub(crate) fn open(data_dir: &Path, rule: TimeRule, wall_clock: fn() -> UnixMs) -> Self {
         let ceiling = (!rule.may_leap_back()).then(|| Ceiling::open(data_dir));
-        Self { wall_clock, believed: None, doubted: None, has_agreed: false, ceiling, has_warned: false }
+        Self {
+            wall_clock,
+            believed: None,
+            doubted: None,
+            agreed: None,
+            chain_ms: None,
+            ceiling,
+            has_warned: false,
+        }
     }
 
     /// Takes the rule of the present epoch.
@@ -79,16 +91,23 @@ impl Clock {
         let (is_back, lasted) = (setting + NEAR_MS < believed, uptime.saturating_sub(doubted.1));
         let fits_chain =
             if is_back { ahead_ms >= -NEAR_MS } else { setting <= believed || ahead_ms <= NEAR_MS };
-        let is_believed = fits_chain
-            || match self.ceiling {
-                None => !self.has_agreed || lasted >= DOUBT,
-                Some(_) if is_back => lasted >= Ceiling::DOUBT_OF_JUMP_BACK,
-                Some(_) => setting == capped,
-            };
+        let has_moved = self.chain_ms.replace(chain_ms) != Some(chain_ms);
+        let is_believed = match (&self.ceiling, self.agreed) {
+            (Some(_), _) if is_back => fits_chain || lasted >= Ceiling::DOUBT_OF_JUMP_BACK,
+            (Some(_), _) => fits_chain || setting == capped,
+            (None, None) => true,
+            (None, Some(agreed)) => {
+                // A stalled chain fits any jump back as long as the stall. So it can only undo a setting that it never agreed with.
+                let is_borne_out = fits_chain && (!is_back || believed > agreed + NEAR_MS);
+                is_borne_out || (believed..=agreed + WAVER_MS).contains(&setting) || lasted >= DOUBT
+            }
+        };
         if is_believed {
             let chain_agrees = ahead_ms.abs() <= NEAR_MS;
             believed = setting;
-            self.has_agreed |= chain_agrees;
+            if chain_agrees && has_moved {
+                self.agreed = Some(setting);
+            }
             if let Some(ceiling) = &mut self.ceiling {
                 ceiling.on_believed(setting, chain_agrees);
             }

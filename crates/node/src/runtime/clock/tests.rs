@@ -58,6 +58,14 @@ fn wrong_clocks_that_the_chain_has_followed_are_believed_two_minutes_after_they_
     }
 }
 
+/// The chain stands from the first look on, or from 25 s before it.
+#[test]
+fn a_brief_jump_back_in_a_stall_misdates_nothing_afterwards() {
+    assert_eq!(errors_under(2, [(0, 0, 0), (25, -30, -25), (26, 0, -26), (40, 0, -30)]), [0; 4]);
+    assert_eq!(errors_under(2, [(0, 0, 0), (15, -8, -15), (16, 0, -16)]), [0, -8, 0]);
+    assert_eq!(errors_under(2, [(0, 0, -25), (1, -30, -26), (2, 0, -27)]), [0, -30, 0]);
+}
+
 mod under_protocol_1 {
     use std::fs;
 
