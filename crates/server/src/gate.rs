@@ -83,6 +83,12 @@ impl Gate {
         self
     }
 
+    /// From now on a portion is at least so much.
+    pub(crate) fn raise_portion(&self, least: usize) {
+        let mut state = self.0.lock();
+        state.portion = state.portion.max(least);
+    }
+
     /// So much, if the asker may have it now.
     pub(crate) fn try_take(&self, asker: Asker, amount: usize) -> Option<Pass> {
         let mut state = self.0.lock();

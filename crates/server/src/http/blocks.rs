@@ -113,7 +113,7 @@ async fn read(api: &Api, height: Height, form: Form) -> Result<Bytes, Problem> {
         return Ok(bytes);
     }
     let write = async {
-        let (room, reserved) = (api.room.clone(), api.room.reserve().await?);
+        let (room, reserved) = (api.room.clone(), api.room.reserve_for_block(&api.node.chain).await?);
         Ok(move |block: Arc<Block>, proof| room.hold(form.write(proof, Some(&block)), Some(reserved)))
     };
     let bytes = api.node.read_block(height, write).await??;

@@ -4,6 +4,7 @@ use std::time::Duration;
 
 use axum::body::Bytes;
 use tidewater_api::Code;
+use tidewater_chain::Chain;
 use tokio::time::sleep;
 
 use super::backlog::Backlogs;
@@ -11,7 +12,7 @@ use crate::asker::Asker;
 use crate::gate::{Gate, Pass};
 
 const MAX_UNSENT_BYTES: usize = 256 << 20;
-/// More than a full block takes as JSON.
+/// More than a full block takes as JSON, at the default limit.
 const RESERVED_BYTES: usize = 12 << 20;
 /// An answer of this size takes about what a connection's buffers do, and so needs no room.
 pub(super) const SMALL_BYTES: usize = 64 << 10;
@@ -46,6 +47,16 @@ impl Room {
         self.0.enter().await
     }
 
+    pub(super) async fn reserve_for_block(&self, chain: &Chain) -> Result<Pass, Code> {
+        self.expect(chain.scaled(RESERVED_BYTES as u64) as usize);
+        self.reserve().await
+    }
+
+    /// Those who wait take all the room that comes free, so beside them no answer can outgrow its reservation.
+    fn expect(&self, length: usize) {
+        self.0.raise_portion(length.min(MAX_UNSENT_BYTES / 2));
+    }
+
     /// The room that so many bytes need, if any, which must be free now.
     pub(super) fn take(&self, length: usize) -> Result<Option<Pass>, Code> {
         let take = || self.0.try_take(Asker::current(), length.min(MAX_UNSENT_BYTES)).ok_or(Code::Busy);
@@ -61,7 +72,10 @@ impl Room {
     ) -> Result<Bytes, Code> {
         let length = bytes.as_ref().len();
         let counted = match reserved {
-            Some(reserved) => Some(reserved.resize(length.min(MAX_UNSENT_BYTES)).ok_or(Code::Busy)?),
+            Some(reserved) => {
+                self.expect(length);
+                Some(reserved.resize(length.min(MAX_UNSENT_BYTES)).ok_or(Code::Busy)?)
+            }
             None => self.take(length)?,
         };
         Ok(Bytes::from_owner(Unsent { bytes, _counted: counted }))
@@ -96,6 +110,21 @@ mod tests {
         let hoard = async || Vec::from_iter(from_fn(|| room.try_reserve()?.resize(10 << 20)));
         let _held = [1, 2, 3, 4].map(|origin| Asker { origin, connection: 0 }.scope(hoard()).now_or_never());
         assert!(room.try_reserve().is_some(), "another client is turned away");
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn forty_readers_of_a_block_that_outgrows_its_reservation_all_get_it_at_their_second_try() {
+        static LARGE: [u8; 38 << 20] = [0; 38 << 20];
+        let room = Room::new();
+        let fetch = async || {
+            let reserved = room.reserve().await?;
+            sleep(Duration::from_millis(50)).await;
+            room.hold(LARGE.as_slice(), Some(reserved)).map(drop)
+        };
+        let read = |origin| {
+            Asker { origin, connection: 0 }.scope(async { fetch().await.is_ok() || fetch().await.is_ok() })
+        };
+        assert_eq!(futures_util::future::join_all((0..40).map(read)).await, [true; 40]);
     }
 
     const BLOCK_BYTES: usize = 10 << 20;
