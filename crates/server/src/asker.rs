@@ -12,7 +12,7 @@ tokio::task_local! {
     static CURRENT: Cell<Asker>;
 }
 
-/// Two that have the same numbers by chance only share their turns.
+/// Two that have the same numbers by chance count as one: they share their turns, their room and their places.
 #[derive(Debug, Clone, Copy, Default, PartialEq, Eq, PartialOrd, Ord)]
 pub(crate) struct Asker {
     /// Stands for an IPv4 address, or an IPv6 /64.
@@ -44,5 +44,20 @@ impl Asker {
     /// The rest of the scope is for this asker.
     pub(crate) fn take_over(self) {
         CURRENT.with(|current| current.set(self));
+    }
+}
+
+#[cfg(test)]
+mod known_issues {
+    use std::collections::BTreeSet;
+
+    use super::*;
+
+    /// A node takes so many connections. That no two of their origins agree has a chance of under one in 10^200.
+    #[test]
+    #[should_panic(expected = "two addresses share their turns")]
+    fn every_address_has_turns_of_its_own() {
+        let origin = |number: u32| Asker::new(number.to_be_bytes().into(), 0).origin;
+        assert!(BTreeSet::from_iter((0..8192).map(origin)).len() == 8192, "two addresses share their turns");
     }
 }

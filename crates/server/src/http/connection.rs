@@ -1,8 +1,10 @@
 //! Which lane a connection runs in, and which connection goes when there are too many.
 
+use std::cmp::Reverse;
 use std::collections::BTreeMap;
 use std::future::poll_fn;
 use std::sync::Arc;
+use std::sync::atomic::{AtomicU16, Ordering::Relaxed};
 use std::task::{Context, Poll};
 use std::time::{Duration, Instant};
 
@@ -25,6 +27,8 @@ const CLAIM_WITH_CREDIT: Duration = Duration::from_secs(10);
 const LONGEST_CLAIM_WITHOUT: Duration = Duration::from_secs(5);
 /// The latest arrivals keep their places, up to one place in this many, so that they have time to earn credit.
 const PLACES_PER_NEWCOMER: usize = 8;
+/// An address that holds more than one place in this many is the first to lose one, unless that has a claim by credit.
+const PLACES_PER_ADDRESS: usize = 64;
 /// So many may have been told to close and still hold their sockets.
 const MOST_CLOSING: usize = 64;
 /// While the desk is short of room, this is how often those who hoard it are looked for.
@@ -32,6 +36,8 @@ const HOARDING_CHECK: Duration = Duration::from_millis(100);
 
 pub(super) struct Connection {
     pub(super) caller: Arc<Caller>,
+    /// That of its last request's [`Asker`](crate::asker::Asker), or at first of its peer.
+    pub(super) origin: AtomicU16,
     opened: Instant,
     state: Mutex<State>,
     task: AtomicWaker,
@@ -49,10 +55,16 @@ struct State {
 }
 
 impl Connection {
-    fn new(opened: Instant) -> Self {
+    fn new(origin: u16, opened: Instant) -> Self {
         let state =
             State { errand: Lane::Asking, haste: 0, answered: opened, claim_ends: opened, is_closed: false };
-        Self { caller: Arc::default(), opened, state: state.into(), task: AtomicWaker::new() }
+        Self {
+            caller: Arc::default(),
+            origin: origin.into(),
+            opened,
+            state: state.into(),
+            task: AtomicWaker::new(),
+        }
     }
 
     /// Returns the lane in which the request is to begin.
@@ -127,12 +139,22 @@ impl Connections {
     }
 
     /// A newcomer always gets a place, for those who hold them all may be doing nothing with them.
-    pub(super) async fn admit(self: &Arc<Self>, number: u64, now: Instant) -> Place {
+    pub(super) async fn admit(self: &Arc<Self>, number: u64, origin: u16, now: Instant) -> Place {
         let _socket = self.sockets.clone().acquire_owned().await.expect("it is never closed");
-        let (mut open, connection) = (self.open.lock(), Arc::new(Connection::new(now)));
+        let (mut open, connection) = (self.open.lock(), Arc::new(Connection::new(origin, now)));
         if open.len() >= self.places {
             let older = open.range(..number.saturating_sub((self.places / PLACES_PER_NEWCOMER) as u64));
-            let weakest = older.min_by_key(|(_, it)| it.state.lock().claim_ends).map(|(&number, _)| number);
+            let mut held = vec![0_u16; 1 << u16::BITS];
+            open.values().for_each(|it| held[usize::from(it.origin.load(Relaxed))] += 1);
+            let share = self.places.div_ceil(PLACES_PER_ADDRESS);
+            let excess = |it: &Connection| {
+                let excess = usize::from(held[usize::from(it.origin.load(Relaxed))]).saturating_sub(share);
+                let is_paying = || it.caller.credit().is_left() && now < it.state.lock().claim_ends;
+                if excess > 0 && is_paying() { 0 } else { excess }
+            };
+            let weakest = older
+                .min_by_key(|(_, it)| (Reverse(excess(it)), it.state.lock().claim_ends))
+                .map(|(&number, _)| number);
             weakest.and_then(|it| open.remove(&it)).inspect(|it| it.close());
             self.metrics.count_drops("connections", weakest.iter().len());
         }
@@ -184,13 +206,25 @@ mod tests {
         let all = Connections::new(places, Arc::default());
         let arrive = |(number, &(transfers, age_s))| {
             let place =
-                all.admit(number, Instant::now() - Duration::from_secs(age_s)).now_or_never().unwrap();
+                all.admit(number, 0, Instant::now() - Duration::from_secs(age_s)).now_or_never().unwrap();
             (0..transfers).for_each(|_| place.connection.caller.credit().earn());
             place.connection.lane(Instant::now());
             place
         };
         let places = Vec::from_iter((0..).zip(clients).map(arrive));
         places.iter().map(|it| it.connection.lane(Instant::now()).is_some()).collect()
+    }
+
+    #[test]
+    fn an_address_that_holds_most_places_does_not_displace_the_young_connection_of_another() {
+        let (all, now) = (Connections::new(64, Arc::default()), Instant::now());
+        let arrive = |number| {
+            let place = all.admit(number, (number == 70).into(), now).now_or_never().unwrap();
+            place.connection.lane(if number == 70 { now } else { now + PAUSE });
+            place
+        };
+        let places = Vec::from_iter((0..100).map(arrive));
+        assert!(places[70].connection.lane(now).is_some());
     }
 
     #[test]
@@ -210,7 +244,7 @@ mod tests {
     #[test]
     fn a_connection_is_in_the_crowd_only_while_it_asks_without_pause_and_has_no_credit() {
         let mut now = Instant::now();
-        let connection = Connection::new(now);
+        let connection = Connection::new(0, now);
         let mut ask = |pause| {
             now += pause;
             let lane = connection.on_request(now);

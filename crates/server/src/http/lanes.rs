@@ -8,9 +8,9 @@ use std::time::{Duration, Instant};
 use anyhow::Result;
 use tidewater_api::Code;
 use tokio::runtime::{Builder, Handle, Runtime};
-use tokio::sync::{Semaphore, watch};
-use tokio::task::yield_now;
+use tokio::sync::watch;
 
+use super::entrance::Entrance;
 use crate::halt::Halt;
 
 /// Added to the niceness of the lanes that anyone can keep busy. Together they then weigh less than one other thread.
@@ -19,8 +19,6 @@ const NICENESS: i32 = 5;
 const READ_THREADS: usize = 3;
 /// Threads that may block start when first needed, and then stay.
 const POOL_LIFETIME: Duration = Duration::from_secs(365 * 86_400);
-/// So many requests begin before those that have begun are served again.
-const BEGUN_AT_ONCE: usize = 4;
 /// A request that could not begin for so long is `busy`, which shortens the queue for the rest.
 const PATIENCE: Duration = Duration::from_secs(1);
 
@@ -53,7 +51,7 @@ impl Lane {
 }
 
 #[derive(Clone)]
-pub(super) struct Lanes(Arc<[(Handle, Semaphore)]>);
+pub(super) struct Lanes(Arc<[(Handle, Entrance)]>);
 
 impl Lanes {
     pub(super) fn runtime(&self, lane: Lane) -> &Handle {
@@ -66,8 +64,7 @@ impl Lanes {
     /// it is not ready: a request that has begun then ends soon, and gives back what it holds.
     pub(super) async fn begin(&self, lane: Lane) -> Result<(), Code> {
         let arrived = Instant::now();
-        let _place = self.0[lane as usize].1.acquire().await;
-        yield_now().await;
+        self.0[lane as usize].1.pass().await;
         if arrived.elapsed() < PATIENCE { Ok(()) } else { Err(Code::Busy) }
     }
 }
@@ -93,7 +90,7 @@ impl Threads {
                 let _ = runtime.block_on(stop.wait_for(|&stop| stop));
                 Ok(())
             })?);
-            Ok((handle, Semaphore::new(BEGUN_AT_ONCE)))
+            Ok((handle, Entrance::new()))
         };
         Lane::THREADS.into_iter().map(start).collect::<Result<_>>().map(Lanes)
     }
@@ -128,6 +125,9 @@ impl Drop for Threads {
 mod tests {
     use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
 
+    use tokio::task::yield_now;
+
+    use super::super::entrance::BEGUN_AT_ONCE;
     use super::*;
     use crate::asker::Asker;
     use crate::gate::Gate;
@@ -151,6 +151,18 @@ mod tests {
             tokio::time::sleep(Duration::from_millis(5)).await;
         }
         (threads, lanes, served)
+    }
+
+    #[tokio::test]
+    async fn a_request_does_not_wait_behind_the_crowd_of_another_address() {
+        let (_threads, lanes, served) = crowded().await;
+        let overtaken = lanes.runtime(Lane::Crowd).clone().spawn(async move {
+            let before = served.load(Relaxed);
+            let _ = Asker { origin: 1, connection: 0 }.scope(lanes.begin(Lane::Crowd)).await;
+            served.load(Relaxed) - before
+        });
+        let overtaken = overtaken.await.unwrap();
+        assert!(overtaken < CROWD / 80, "it waits for {overtaken} requests");
     }
 
     #[tokio::test]
@@ -214,7 +226,7 @@ mod tests {
     async fn a_request_that_waited_long_to_begin_is_busy() {
         let mut threads = Threads::default();
         let lanes = threads.start_lanes(&Arc::default()).unwrap();
-        let places = lanes.0[Lane::Crowd as usize].1.acquire_many(BEGUN_AT_ONCE as u32).await;
+        let places = lanes.0[Lane::Crowd as usize].1.common.acquire_many(BEGUN_AT_ONCE as u32).await;
         let free_late = async {
             tokio::time::sleep(PATIENCE).await;
             drop(places);

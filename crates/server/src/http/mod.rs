@@ -8,6 +8,7 @@ mod connection;
 mod crowds;
 mod dashboard;
 mod description;
+mod entrance;
 mod epochs;
 mod excerpts;
 mod failure;

@@ -2,6 +2,7 @@
 
 use std::net::{IpAddr, SocketAddr};
 use std::sync::Arc;
+use std::sync::atomic::Ordering::Relaxed;
 use std::thread::available_parallelism;
 use std::time::{Duration, Instant};
 
@@ -131,8 +132,10 @@ fn serve(
                 tokio::time::sleep(PAUSE_AFTER_ERROR).await;
                 continue;
             };
-            let (socket, place) =
-                (backlogs.watch(Socket::new(socket)), connections.admit(number, Instant::now()).await);
+            let (socket, place) = (
+                backlogs.watch(Socket::new(socket)),
+                connections.admit(number, Asker::new(peer.ip(), 0).origin, Instant::now()).await,
+            );
             let client = (socket, peer.ip(), number as u16);
             let work = converse(client, router.clone(), place.connection.clone(), lanes.clone());
             place.run(lanes.clone(), Lane::Asking, Box::pin(Asker::default().scope(work)));
@@ -178,7 +181,9 @@ async fn converse(
     socket.set_write_timeout(Some(WRITE_TIMEOUT));
     let (router, (alongside, mut side_work)) = (TowerToHyperService::new(router), mpsc::unbounded_channel());
     let service = service_fn(move |mut request: hyper::Request<_>| {
-        Asker::new(client_address(peer, request.headers()), number).take_over();
+        let asker = Asker::new(client_address(peer, request.headers()), number);
+        asker.take_over();
+        connection.origin.store(asker.origin, Relaxed);
         request.extensions_mut().insert(connection.caller.clone());
         request.extensions_mut().insert(Alongside(alongside.clone()));
         let if_streamed = if request.method() == Method::POST { Lane::Submitting } else { Lane::Following };
