@@ -25,7 +25,8 @@ const BUSY: Admission = Admission::Busy { retry_after: Duration::from_millis(400
 
 struct Pending {
     transfer: Transfer,
-    /// Who had it last.
+    /// Who had it first, and last.
+    first: SourceId,
     source: SourceId,
     sends: usize,
     /// The height at which it goes to the next source.
@@ -35,22 +36,47 @@ struct Pending {
 #[derive(Default, Clone)]
 struct Link {
     is_up: bool,
+    /// How far its source is known to have come.
+    height: Height,
     outgoing: Vec<Transfer>,
 }
 
 struct Links(Vec<Link>);
 
 impl Links {
-    /// The first that is up, from `first` on and round.
+    /// Those that are up, from `first` on and round.
+    fn all_up_from(&self, first: SourceId) -> impl Iterator<Item = SourceId> {
+        (first..first + self.0.len())
+            .map(|source| source % self.0.len())
+            .filter(|&source| self.0[source].is_up)
+    }
+
     fn up_from(&self, first: SourceId) -> Option<SourceId> {
-        (first..first + self.0.len()).map(|source| source % self.0.len()).find(|&source| self.0[source].is_up)
+        self.all_up_from(first).next()
+    }
+
+    /// A source that trails our `height` is most likely cut off.
+    fn likeliest_from(&self, first: SourceId, height: Height) -> Option<SourceId> {
+        self.all_up_from(first).min_by_key(|&it| self.0[it].height + PATIENCE_BLOCKS <= height)
     }
 
     /// With no link up, the transfer stays due.
+    ///
+    /// A source that trails is passed over only in the first round, for it may be the only honest one.
     fn send(&mut self, pending: &mut Pending, first: SourceId, height: Height) {
-        let Some(source) = self.up_from(first) else { return pending.due = height };
+        let round = pending.sends / self.0.len();
+        let source = if round == 0 { self.likeliest_from(first, height) } else { self.up_from(first) };
+        let Some(source) = source else { return pending.due = height };
         self.0[source].outgoing.push(pending.transfer);
-        pending.due = height + (PATIENCE_BLOCKS << (pending.sends / self.0.len()).min(MAX_DOUBLINGS));
+        let life = pending.transfer.payment.expires.saturating_sub(height);
+        pending.due = height
+            + match life < 2 * PATIENCE_BLOCKS {
+                true => life.max(PATIENCE_BLOCKS) / 2,
+                false => PATIENCE_BLOCKS << round.min(MAX_DOUBLINGS),
+            };
+        if pending.sends == 0 {
+            pending.first = source;
+        }
         (pending.source, pending.sends) = (source, pending.sends + 1);
     }
 }
@@ -93,7 +119,13 @@ impl Outbox {
             } else if self.len() >= MAX_PENDING || self.links.up_from(0).is_none() {
                 BUSY
             } else {
-                let mut pending = Pending { transfer, source: self.preferred, sends: 0, due: height };
+                let mut pending = Pending {
+                    transfer,
+                    first: self.preferred,
+                    source: self.preferred,
+                    sends: 0,
+                    due: height,
+                };
                 self.links.send(&mut pending, self.preferred, height);
                 self.pending.insert(*id, pending);
                 let (count, sum) = self.promised.entry(payment.sender).or_default();
@@ -102,6 +134,10 @@ impl Outbox {
             }
         };
         batch.iter().map(admit).collect()
+    }
+
+    pub(crate) fn on_height(&mut self, source: SourceId, height: Height) {
+        self.links.0[source].height = height;
     }
 
     /// What a source had may be lost with its link, and goes to the next at once.
@@ -124,12 +160,16 @@ impl Outbox {
 
     /// Passes overdue transfers to the next source. Returns those that can no longer be paid.
     pub(crate) fn review(&mut self, ledger: &Ledger) -> Vec<(TransferId, Admission)> {
-        let (height, in_use) = (ledger.tip().height, self.links.up_from(self.preferred));
+        let (height, in_use) =
+            (ledger.tip().height, self.links.likeliest_from(self.preferred, ledger.tip().height));
         let (mut expired, mut unpayable) = (Vec::new(), Vec::new());
         for (id, pending) in &mut self.pending {
             let payment = pending.transfer.payment;
             if payment.expires <= height {
                 expired.push(*id);
+                if Some(pending.first) == in_use {
+                    self.preferred = (pending.first + 1) % self.links.0.len();
+                }
             } else if pending.due <= height {
                 // The least balance may allow a transfer only before its sender's others, or only after them.
                 let (count, sum) = self.promised[&payment.sender];
@@ -196,7 +236,12 @@ mod tests {
         }
 
         fn submit(&mut self, reference: u128) -> Admission {
-            let batch = Batch::new(&self.test.chain.id(), vec![self.test.transfer(0, 1, 1, reference, 200)]);
+            self.submit_until(reference, 200)
+        }
+
+        fn submit_until(&mut self, reference: u128, expires: Height) -> Admission {
+            let batch =
+                Batch::new(&self.test.chain.id(), vec![self.test.transfer(0, 1, 1, reference, expires)]);
             self.outbox.admit(&self.ledger, &batch)[0]
         }
 
@@ -216,6 +261,27 @@ mod tests {
             }
             sends
         }
+    }
+
+    #[test]
+    fn sources_that_trail_are_not_the_first_to_get_a_transfer() {
+        let mut rig = Rig::new(4);
+        rig.wait(10);
+        rig.outbox.on_height(3, 9);
+        rig.submit(0);
+        assert_eq!(rig.sent_to(), [3]);
+        assert!(rig.wait(30).iter().any(|&(_, source)| source == 0));
+    }
+
+    #[test]
+    fn a_short_lived_transfer_goes_to_a_second_source_and_its_expiry_counts_against_the_first() {
+        let mut rig = Rig::new(3);
+        rig.submit_until(0, 4);
+        assert_eq!((rig.sent_to(), rig.wait(4)), (vec![0], vec![(2, 1)]));
+        rig.submit_until(1, 6);
+        assert_eq!((rig.sent_to(), rig.wait(2)), (vec![1], vec![]));
+        rig.submit(2);
+        assert_eq!(rig.sent_to(), [2]);
     }
 
     #[test]

@@ -102,6 +102,7 @@ impl Replica {
     /// A source has come to a `height` that is proven to exist, or else is out of contact.
     pub fn on_contact(&mut self, source: SourceId, height: Option<Height>) {
         self.tried[source] = true;
+        height.into_iter().for_each(|height| self.outbox.on_height(source, height));
         self.frontier = self.frontier.max(height.unwrap_or(0));
         if !self.tried.contains(&false) {
             self.goal.get_or_insert(self.frontier);
