@@ -3,7 +3,7 @@
 //! Each source takes the next bundle that is missing as soon as it has delivered one. A bundle is missing until it is here, whoever has
 //! been asked for it, so a source that is slow or false can hold none back.
 
-use std::cell::RefCell;
+use std::cell::{Cell, RefCell};
 use std::collections::{BTreeMap, VecDeque};
 use std::time::Duration;
 
@@ -14,6 +14,7 @@ use futures_util::stream::FuturesUnordered;
 use tidewater_chain::Manifest;
 use tidewater_client::{Endpoint, Epochs, Fault, Timing, within};
 use tidewater_ledger::{Ledger, OpeningError};
+use tidewater_server::SNAPSHOT_LOAN;
 use tidewater_snapshot::{Bundle, restore};
 use tokio::time::{sleep, timeout};
 
@@ -24,7 +25,7 @@ const BUNDLES_AT_ONCE: usize = 4;
 const BUNDLE_PATIENCE: Duration = Duration::from_secs(10);
 /// The pause before a source that has failed is asked again.
 const RETRY_PAUSE: Duration = Duration::from_secs(1);
-/// Honest validators keep a snapshot for less. Liars could serve theirs for ever, and as slowly as they liked.
+/// Honest validators keep a snapshot for less, but for a loan. Liars could serve theirs for ever, and as slowly as they liked.
 const INTERVALS_PER_ATTEMPT: u32 = 3;
 
 const BROKEN: &str =
@@ -44,13 +45,13 @@ pub(crate) fn latest_ledger(epochs: &Epochs, sources: &[Endpoint]) -> Result<Led
                 continue;
             };
             tracing::info!(height = manifest.header.height, pages = manifest.pages, "fetching a snapshot");
-            match timeout(limit.max(2 * BUNDLE_PATIENCE), download(sources, &manifest)).await {
-                Ok(pages) => match restore(chain, &manifest, pages, rand::random()) {
+            match timeout(limit + SNAPSHOT_LOAN, download(sources, &manifest)).await {
+                Ok(Some(pages)) => match restore(chain, &manifest, pages, rand::random()) {
                     // Its source has kept a change to itself.
                     Err(OpeningError::UnknownEpoch) => sleep(RETRY_PAUSE).await,
                     ledger => return ledger.context(BROKEN),
                 },
-                Err(_) => {
+                Ok(None) | Err(_) => {
                     tracing::warn!("the snapshot did not come while validators kept it; trying the latest")
                 }
             }
@@ -59,13 +60,26 @@ pub(crate) fn latest_ledger(epochs: &Epochs, sources: &[Endpoint]) -> Result<Led
     tokio::runtime::Builder::new_current_thread().enable_all().build()?.block_on(attempts)
 }
 
-/// An old snapshot has a good certificate too, so every source gets its chance.
+/// An old snapshot has a good certificate too, so every source gets its chance. Those that have answered are asked again meanwhile,
+/// for what they offered may be gone by the time that a silent one has had it.
 async fn latest(epochs: &Epochs, sources: &[Endpoint]) -> Option<Manifest> {
     let ask = async |source: &Endpoint| {
         let offered = within(Timing::of(epochs.chain()).request, offer(epochs, source)).await;
         offered.inspect_err(|fault| tracing::warn!(%source, "this source {fault}")).ok()
     };
-    let offers = join_all(sources.iter().map(ask)).await.into_iter().flatten();
+    let offers = vec![Cell::new(None); sources.len()];
+    let renew = async |(source, offer): (_, &Cell<_>)| offer.set(ask(source).await.or(offer.get()));
+    let keep_fresh = async |(source, offer): (_, &Cell<Option<_>>)| loop {
+        sleep(epochs.chain().slot_time()).await;
+        if offer.get().is_some() {
+            renew((source, offer)).await;
+        }
+    };
+    tokio::select! {
+        _ = join_all(sources.iter().zip(&offers).map(renew)) => {}
+        _ = join_all(sources.iter().zip(&offers).map(keep_fresh)) => {}
+    }
+    let offers = offers.into_iter().filter_map(Cell::into_inner);
     // A slow source may have shown that a quick one's signers had retired.
     let offers = offers.filter(|it| epochs.chain().check_place(&it.header).is_ok());
     offers.max_by_key(|it| it.header.height).filter(|it| it.header.height >= epochs.least_height())
@@ -81,7 +95,8 @@ async fn offer(epochs: &Epochs, source: &Endpoint) -> Result<Manifest, Fault> {
     Ok(certificate.manifest)
 }
 
-async fn download(sources: &[Endpoint], manifest: &Manifest) -> Vec<Vec<u8>> {
+/// Gives up once bundles have stopped coming.
+async fn download(sources: &[Endpoint], manifest: &Manifest) -> Option<Vec<Vec<u8>>> {
     let missing = RefCell::new(VecDeque::from_iter(0..Bundle::count(manifest)));
     let here = RefCell::new(BTreeMap::new());
     let longest_unasked = || {
@@ -102,8 +117,14 @@ async fn download(sources: &[Endpoint], manifest: &Manifest) -> Vec<Vec<u8>> {
             }
         }
     };
-    FuturesUnordered::from_iter((0..BUNDLES_AT_ONCE).flat_map(|_| sources).map(work)).next().await;
-    here.take().into_values().flatten().collect()
+    let mut workers = FuturesUnordered::from_iter((0..BUNDLES_AT_ONCE).flat_map(|_| sources).map(work));
+    let mut count = 0;
+    while timeout(2 * BUNDLE_PATIENCE, workers.next()).await.is_err() {
+        if std::mem::replace(&mut count, here.borrow().len()) == count {
+            return None;
+        }
+    }
+    Some(here.take().into_values().flatten().collect())
 }
 
 async fn fetch(source: &Endpoint, manifest: &Manifest, index: u32) -> Result<Vec<Vec<u8>>, Fault> {

@@ -1,5 +1,6 @@
 //! A follower that begins at a snapshot.
 
+use std::sync::atomic::Ordering::SeqCst;
 use std::time::{Duration, Instant};
 
 use tidewater_api::{Code, Position};
@@ -94,4 +95,12 @@ async fn sources_that_sit_on_a_bundle_do_not_hold_it_back() {
     stage.from_snapshot = true;
     stage.follow(&[&[Conduct::Stalling; 6][..], &[Conduct::Honest]].concat()).await;
     assert!(began.elapsed() < Duration::from_secs(30));
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 1)]
+async fn an_offer_does_not_go_stale_while_a_silent_source_has_its_chance() {
+    let mut stage = Stage::new(20);
+    stage.from_snapshot = true;
+    stage.follow(&[Conduct::Frozen, Conduct::Forgetful]).await;
+    assert_eq!(stage.world.lost_bundles_asked.load(SeqCst), 0);
 }

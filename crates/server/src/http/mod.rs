@@ -10,6 +10,7 @@ mod dashboard;
 mod description;
 mod entrance;
 mod epochs;
+mod event_source;
 mod excerpts;
 mod failure;
 mod freshness;
@@ -58,6 +59,7 @@ use self::parameters::Known;
 use self::proposals::Proposals;
 use self::room::{Room, SMALL_BYTES};
 pub use self::server::{Listener, Server};
+pub use self::snapshots::SNAPSHOT_LOAN;
 use self::upload::Upload;
 use self::watchlists::Watchlists;
 use crate::desk::Desk;
@@ -76,6 +78,7 @@ struct Api {
     upload: Upload,
     /// For the bundles of snapshots that wait for `room` and `upload`.
     bundle_turns: Gate,
+    loans: snapshots::Loans,
     /// Their own, so that no till waits behind a follower.
     excerpts_upload: Upload,
     proofs_upload: Upload,
@@ -111,6 +114,7 @@ fn router(node: Arc<Service>, desk: Desk, room: Room) -> Router {
     let api = Arc::new(Api {
         upload: Upload::new(&node.chain, node.blocks_mb_per_s),
         bundle_turns: Gate::new(snapshots::BUNDLES_WAITING, 1),
+        loans: snapshots::Loans::default(),
         excerpts_upload: Upload::quarter(&node.chain, node.blocks_mb_per_s),
         proofs_upload: Upload::quarter(&node.chain, node.blocks_mb_per_s),
         documents_upload: Upload::quarter(&node.chain, node.blocks_mb_per_s),

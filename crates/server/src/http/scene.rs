@@ -7,6 +7,7 @@ use std::time::Instant;
 use futures_util::future::BoxFuture;
 use hyper::service::Service as _;
 use hyper_util::service::TowerToHyperService;
+use parking_lot::Mutex;
 use tempfile::TempDir;
 use tidewater_api::{Account, Health, Status};
 use tidewater_chain::testing::TestChain;
@@ -29,7 +30,7 @@ use crate::{Asked, Backend, Notice, Progress, RememberingVerifier, Scrape, uptim
 /// A chain that has stalled after one block, of which it has a snapshot. Every transfer stays pending.
 pub(super) struct Stalled {
     pub(super) progress: Arc<Progress>,
-    snapshot: Certified,
+    pub(super) shelf: Mutex<Vec<Certified>>,
     pub(super) admitted: AtomicUsize,
     /// How many more barriers pass.
     pub(super) barriers: Semaphore,
@@ -43,7 +44,7 @@ impl Backend for Stalled {
     }
 
     fn snapshots(&self) -> Asked<'_, Vec<Certified>> {
-        Box::pin(async { Ok(vec![self.snapshot.clone()]) })
+        Box::pin(async { Ok(self.shelf.lock().clone()) })
     }
 
     fn barrier(&self, _: u8) -> Asked<'_, Height> {
@@ -112,7 +113,7 @@ impl Scene {
         progress.set_serving(true);
         let backend = Arc::new(Stalled {
             progress: progress.clone(),
-            snapshot,
+            shelf: vec![snapshot].into(),
             admitted: 0.into(),
             barriers: Semaphore::new(0),
         });

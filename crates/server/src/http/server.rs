@@ -25,6 +25,7 @@ use tokio_io_timeout::TimeoutStream;
 
 use super::backlog::{Backlogs, Watched};
 use super::connection::{Connection, Connections};
+use super::event_source;
 use super::failure::Failure;
 use super::lanes::{Lane, Lanes, Threads};
 use super::room::Room;
@@ -187,6 +188,8 @@ async fn converse(
         request.extensions_mut().insert(connection.caller.clone());
         request.extensions_mut().insert(Alongside(alongside.clone()));
         let if_streamed = if request.method() == Method::POST { Lane::Submitting } else { Lane::Following };
+        let is_event_source =
+            event_source::is_served_at(request.uri().path()) && event_source::is_asking(request.headers());
         let (response, connection, lanes) = (router.call(request), connection.clone(), lanes.clone());
         async move {
             let response = match lanes.begin(connection.on_request(Instant::now())).await {
@@ -198,7 +201,7 @@ async fn converse(
             };
             let is_streamed = response.as_ref().is_ok_and(|it| it.body().size_hint().exact().is_none());
             connection.on_answer(Instant::now(), is_streamed.then_some(if_streamed));
-            response
+            if is_event_source { response.map(event_source::keep_trying) } else { response }
         }
     });
     let http = http1::Builder::new()
@@ -222,20 +225,51 @@ async fn converse(
 mod tests {
     use std::collections::BTreeSet;
 
+    use axum::extract::Path;
     use axum::http::StatusCode;
     use axum::routing::get;
+    use tidewater_api::{Code, EVENT_STREAM};
     use tokio::io::{AsyncReadExt, AsyncWriteExt};
     use tokio::net::TcpStream;
 
     use super::*;
 
-    /// Says whether it is served, and leaves the answer unread.
-    async fn ask(address: SocketAddr, client: u8) -> (bool, TcpStream) {
-        let (mut socket, mut status) = (TcpStream::connect(address).await.unwrap(), [0; 12]);
-        let request = format!("GET / HTTP/1.1\r\nhost: x\r\nx-forwarded-for: 192.0.2.{client}\r\n\r\n");
+    fn start(router: Router, backlogs: Backlogs) -> (Threads, SocketAddr) {
+        let (mut threads, listener) =
+            (Threads::default(), Listener::bind(([127, 0, 0, 1], 0).into()).unwrap());
+        let lanes = threads.start_lanes(&Arc::default()).unwrap();
+        (threads, serve(listener, router, backlogs, Connections::new(100, Arc::default()), lanes).unwrap())
+    }
+
+    /// Gives the status, and leaves the answer unread.
+    async fn send(address: SocketAddr, request: &str) -> ([u8; 3], TcpStream) {
+        let (mut socket, mut line) = (TcpStream::connect(address).await.unwrap(), [0; 12]);
         socket.write_all(request.as_bytes()).await.unwrap();
-        socket.read_exact(&mut status).await.unwrap();
-        (status.ends_with(b"200"), socket)
+        socket.read_exact(&mut line).await.unwrap();
+        (*line.last_chunk().unwrap(), socket)
+    }
+
+    /// Says whether it is served.
+    async fn ask(address: SocketAddr, client: u8) -> (bool, TcpStream) {
+        let request = format!("GET / HTTP/1.1\r\nhost: x\r\nx-forwarded-for: 192.0.2.{client}\r\n\r\n");
+        let (status, socket) = send(address, &request).await;
+        (status == *b"200", socket)
+    }
+
+    #[tokio::test]
+    async fn an_event_source_is_refused_only_for_a_reason_that_will_not_pass() {
+        let refuse = async |Path(code): Path<Code>| Failure::from(code);
+        let (_threads, address) =
+            start(Router::new().route("/v1/watchlists/{code}/stream", get(refuse)), Backlogs::default());
+        for (code, accept, expected) in [
+            ("catching_up", EVENT_STREAM, b"200"),
+            ("not_found", EVENT_STREAM, b"404"),
+            ("catching_up", "*/*", b"503"),
+        ] {
+            let request =
+                format!("GET /v1/watchlists/{code}/stream HTTP/1.1\r\nhost: x\r\naccept: {accept}\r\n\r\n");
+            assert_eq!(send(address, &request).await.0, *expected, "{request}");
+        }
     }
 
     /// The room's own tests have neither real sockets nor lanes.
@@ -250,12 +284,7 @@ mod tests {
             let reserved = room.reserve().await.map_err(|_| StatusCode::TOO_MANY_REQUESTS)?;
             room.hold(BLOCK.as_slice(), Some(reserved)).map_err(|_| StatusCode::TOO_MANY_REQUESTS)
         };
-        let (mut threads, listener) =
-            (Threads::default(), Listener::bind(([127, 0, 0, 1], 0).into()).unwrap());
-        let (lanes, router) =
-            (threads.start_lanes(&Arc::default()).unwrap(), Router::new().route("/", get(block)));
-        let address =
-            serve(listener, router, backlogs, Connections::new(100, Arc::default()), lanes).unwrap();
+        let (_threads, address) = start(Router::new().route("/", get(block)), backlogs);
 
         // Two addresses with the same origin count as one, which is not given the last of the room.
         let mut origins = BTreeSet::new();

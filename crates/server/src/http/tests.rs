@@ -60,3 +60,13 @@ async fn a_recent_barrier_vouches_for_a_plain_balance_and_a_block_that_is_dated_
     assert_eq!(status().await, 200);
     assert!(status().await == 200 || asked_at.elapsed() > scene.test.chain.slot_time() * 6);
 }
+
+#[tokio::test(start_paused = true)]
+async fn a_snapshot_that_is_being_fetched_outlasts_its_time_on_the_shelf_but_not_for_ever() {
+    let scene = Scene::new().await;
+    for status in [200, 200, 404] {
+        assert_eq!(scene.ask(Asker::default(), "/v1/snapshots/1/0", None).await.status(), status);
+        scene.backend.shelf.lock().clear();
+        sleep(SNAPSHOT_LOAN * 2 / 3).await;
+    }
+}

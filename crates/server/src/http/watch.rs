@@ -6,7 +6,6 @@ use std::time::{Duration, Instant};
 use axum::body::Bytes;
 use axum::extract::{Path, Query, State};
 use axum::http::HeaderMap;
-use axum::http::header::ACCEPT;
 use axum::response::Response;
 use futures_util::stream::unfold;
 use tidewater_api::{
@@ -18,7 +17,7 @@ use tokio::task::spawn_blocking;
 use tokio::time::{sleep, timeout};
 
 use super::failure::Reply;
-use super::{Api, Shared, json, streaming};
+use super::{Api, Shared, event_source, json, streaming};
 use crate::backend::{PATIENCE, RETRY_AFTER};
 
 /// A page passes over blocks of no concern for this long at most.
@@ -70,7 +69,7 @@ pub(super) async fn watch(
     let resumed = text("last-event-id").map(str::parse).transpose();
     let resumed = resumed.map_err(|_| Problem::new(Code::Malformed, "Last-Event-ID is not a position"))?;
     let from = start(&api, WatchQuery { from: resumed.or(query.from) });
-    let as_events = text(ACCEPT.as_str()).is_some_and(|types| types.contains(EVENT_STREAM));
+    let as_events = event_source::is_asking(&headers);
     let reader = Reader { list: api.watchlists.get(&id)?, form, as_events };
     let pages = unfold((api, reader, from), |(api, reader, from)| async move {
         api.node.archived(from.height).await;
