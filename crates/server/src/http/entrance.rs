@@ -1,4 +1,4 @@
-//! Where a lane's requests wait to begin.
+//! Lets a few requests at a time do some work, such as to begin in a lane.
 //!
 //! Each address has a queue of its own, and only the first few of that stand in the common one. So a request waits for a few of
 //! each other address, however many connections that has. A [`Gate`](crate::gate::Gate) would look at all who wait at each turn.
@@ -8,7 +8,6 @@ use std::sync::{Arc, Weak};
 
 use parking_lot::Mutex;
 use tokio::sync::Semaphore;
-use tokio::task::yield_now;
 
 use crate::asker::Asker;
 
@@ -26,10 +25,10 @@ impl Entrance {
         Self { common: Semaphore::new(BEGUN_AT_ONCE), own: Mutex::default() }
     }
 
-    pub(super) async fn pass(&self) {
+    pub(super) async fn pass<T>(&self, work: impl Future<Output = T>) -> T {
         let own = self.queue_of(Asker::current().origin);
         let _places = (own.acquire().await, self.common.acquire().await);
-        yield_now().await;
+        work.await
     }
 
     fn queue_of(&self, origin: u16) -> Arc<Semaphore> {

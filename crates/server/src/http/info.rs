@@ -32,7 +32,7 @@ pub(super) async fn status(State(api): Shared) -> Reply<Json<Status>> {
 #[utoipa::path(get, path = "/metrics", tag = "validator",
     responses((status = 200, description = "The metrics", body = String)))]
 pub(super) async fn metrics(State(api): Shared) -> Response {
-    let mut now = api.node.backend.scrape().await;
+    let mut now = api.scrapes.pass(api.node.backend.scrape()).await;
     if let Some(bytes) = api.node.archive.free_bytes() {
         now.gauge("disk_free_bytes", "What the data folder's file system has left", bytes as f64);
     }

@@ -9,6 +9,7 @@ use anyhow::Result;
 use tidewater_api::Code;
 use tokio::runtime::{Builder, Handle, Runtime};
 use tokio::sync::watch;
+use tokio::task::yield_now;
 
 use super::entrance::Entrance;
 use crate::halt::Halt;
@@ -36,17 +37,20 @@ pub(super) enum Lane {
     Crowd,
     /// No connection runs here, so none can keep final blocks waiting.
     Desk,
+    /// It only takes connections, for in the kernel's queue a newcomer waits behind those of every other address.
+    Door,
 }
 
 impl Lane {
     /// In their order, each with its thread's name and niceness.
-    const THREADS: [(&str, i32); 6] = [
+    const THREADS: [(&str, i32); 7] = [
         ("http", 0),
         ("http-ask", 0),
         ("http-follow", 0),
         ("http-submit", NICENESS),
         ("http-crowd", NICENESS),
         ("http-desk", 0),
+        ("http-door", 0),
     ];
 }
 
@@ -64,7 +68,7 @@ impl Lanes {
     /// it is not ready: a request that has begun then ends soon, and gives back what it holds.
     pub(super) async fn begin(&self, lane: Lane) -> Result<(), Code> {
         let arrived = Instant::now();
-        self.0[lane as usize].1.pass().await;
+        self.0[lane as usize].1.pass(yield_now()).await;
         if arrived.elapsed() < PATIENCE { Ok(()) } else { Err(Code::Busy) }
     }
 }
@@ -124,8 +128,6 @@ impl Drop for Threads {
 #[cfg(test)]
 mod tests {
     use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
-
-    use tokio::task::yield_now;
 
     use super::super::entrance::BEGUN_AT_ONCE;
     use super::*;

@@ -73,6 +73,8 @@ struct Api {
     node: Arc<Service>,
     desk: Desk,
     room: Room,
+    /// The metrics are long to write, and hundreds that the core answered together would hold up their lane.
+    scrapes: entrance::Entrance,
     watchlists: Watchlists,
     proposals: Proposals,
     upload: Upload,
@@ -121,6 +123,7 @@ fn router(node: Arc<Service>, desk: Desk, room: Room) -> Router {
         node,
         desk,
         room,
+        scrapes: entrance::Entrance::new(),
         watchlists: Watchlists::new(),
         proposals: Proposals::new(),
         genesis,

@@ -123,7 +123,7 @@ fn serve(
     connections: Arc<Connections>,
     lanes: Lanes,
 ) -> Result<SocketAddr> {
-    let runtime = lanes.runtime(Lane::Asking).clone();
+    let runtime = lanes.runtime(Lane::Door).clone();
     let _within = runtime.enter();
     let listener = TcpListener::from_std(listener.open()?)?;
     let address = listener.local_addr()?;
