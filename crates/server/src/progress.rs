@@ -73,6 +73,8 @@ pub struct Progress {
     pub caught_up: AtomicBool,
     /// Whether the backend takes its chain to be current.
     serving: AtomicBool,
+    /// Whether it no longer follows the chain.
+    pub(crate) is_retired: AtomicBool,
     disk: Mutex<Disk>,
     pub(crate) vigil: Vigil,
     /// The last block that the archive can prove final. It trails the last one announced by up to two syncs.
@@ -94,6 +96,7 @@ impl Progress {
         let progress = Self {
             caught_up: false.into(),
             serving: false.into(),
+            is_retired: false.into(),
             disk: Mutex::new(if height == 0 { Disk::Lost } else { Disk::Kept }),
             vigil: Vigil::new(uptime()),
             archived: watch::Sender::new(height),
@@ -190,6 +193,12 @@ impl Progress {
     pub fn leap(&self, height: Height) {
         self.announced.store(height, SeqCst);
         *self.events.lock() = broadcast::Sender::new(MAX_UNREAD_EVENTS);
+    }
+
+    /// The backend no longer follows the chain, so those who wait for a transfer must ask elsewhere.
+    pub fn retire(&self) -> anyhow::Result<()> {
+        self.is_retired.store(true, SeqCst);
+        self.notify(Notice::DroppedAll(Admission::CatchingUp))
     }
 
     /// Whether catching up must wait for the API.

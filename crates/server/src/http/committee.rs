@@ -7,10 +7,12 @@ use axum::body::Bytes;
 use axum::extract::State;
 use axum::response::Response;
 use parking_lot::Mutex;
-use tidewater_api::{MemberStatus, Members, Validators};
+use tidewater_api::{Code, MemberStatus, Members, Problem, Validators};
 use tidewater_chain::{Epoch, EpochNumber};
 
+use super::failure::Reply;
 use super::{Shared, to_json};
+use crate::backend::explain;
 use crate::service::Service;
 
 /// How long one table of members is given to all who ask.
@@ -26,18 +28,19 @@ pub(super) struct Written {
 /// The present validators, their keys and their stake.
 #[utoipa::path(get, path = "/v1/validators", tag = "chain",
     responses((status = 200, description = "The committee", body = Validators)))]
-pub(super) async fn validators(State(api): Shared) -> Response {
-    let epoch = present(&api.node);
+pub(super) async fn validators(State(api): Shared) -> Reply<Response> {
+    let epoch = present(&api.node)?;
     let write = || (epoch.number, to_json(&Validators::from(epoch)));
-    api.document(&recall(&api.committee.validators, |&number| number == epoch.number, write)).await
+    Ok(api.document(&recall(&api.committee.validators, |&number| number == epoch.number, write)).await)
 }
 
 /// What this node has seen of each member, and of those who are about to join.
 #[utoipa::path(get, path = "/v1/members", tag = "validator",
     responses((status = 200, description = "The members", body = Members)))]
-pub(super) async fn members(State(api): Shared) -> Response {
-    let write = || (Instant::now(), to_json(&tabulate(&api.node)));
-    api.document(&recall(&api.committee.members, |at| at.elapsed() < MEMBERS_LIFETIME, write)).await
+pub(super) async fn members(State(api): Shared) -> Reply<Response> {
+    let epoch = present(&api.node)?;
+    let write = || (Instant::now(), to_json(&tabulate(&api.node, epoch)));
+    Ok(api.document(&recall(&api.committee.members, |at| at.elapsed() < MEMBERS_LIFETIME, write)).await)
 }
 
 fn recall<T>(
@@ -50,12 +53,23 @@ fn recall<T>(
     kept.get_or_insert_with(write).1.clone()
 }
 
-fn present(node: &Service) -> &Epoch {
-    node.chain.epoch_at_height(node.height() + 1)
+/// Operators need these answers most when a node does not serve, so it refuses them only if it knows that they may be old.
+fn present(node: &Service) -> Result<&Epoch, Problem> {
+    let epoch = node.chain.epoch_at_height(node.height() + 1);
+    if node.is_retired() {
+        Err(Problem::new(
+            Code::CatchingUp,
+            "it has left the committee, and no longer follows the chain; ask another node",
+        ))
+    } else if node.chain.latest_epoch().number > epoch.number + 1 {
+        Err(explain(Code::CatchingUp, "the committee has changed since its last block"))
+    } else {
+        Ok(epoch)
+    }
 }
 
-fn tabulate(node: &Service) -> Members {
-    let (chain, now, mut seen) = (&node.chain, present(node), node.backend.seen());
+fn tabulate(node: &Service, now: &Epoch) -> Members {
+    let (chain, mut seen) = (&node.chain, node.backend.seen());
     let next = chain.epoch(u64::from(now.number) + 1);
     // By key, for an index may have had another holder.
     let mut evidence = BTreeMap::new();

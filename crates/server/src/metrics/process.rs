@@ -6,7 +6,7 @@ use std::path::Path;
 use rustix::param::{clock_ticks_per_second, page_size};
 
 /// The names of the threads that last as long as the node. The rest, such as a checkpoint's, are "other".
-const ROLES: [&str; 21] = [
+const ROLES: [&str; 22] = [
     "core",
     "votes",
     "worker",
@@ -21,6 +21,7 @@ const ROLES: [&str; 21] = [
     "http-submit",
     "http-crowd",
     "http-desk",
+    "http-door",
     "http-check",
     "http-read",
     "net-receive",

@@ -83,6 +83,10 @@ impl Service {
         if self.progress.is_serving() { Ok(()) } else { Err(Code::CatchingUp) }
     }
 
+    pub(crate) fn is_retired(&self) -> bool {
+        self.progress.is_retired.load(SeqCst)
+    }
+
     pub(crate) fn has_lost_disk(&self) -> bool {
         self.progress.has_lost_disk()
     }

@@ -119,6 +119,9 @@ fn blocks_of_an_earlier_committee_that_all_have_lost_are_restored_from_a_followe
     chain.each(2..3, "rm -r v#/data");
     chain.start(2..3);
     chain.switch_off_when_told(2);
+    for path in ["/v1/validators", "/v1/members"] {
+        eventually("it names no committee", || chain.get(2, path).contains("has left the committee"));
+    }
     eventually("the follower crosses", || chain.height(FOLLOWER) > Some(boundary));
 
     chain.kill(0..2);

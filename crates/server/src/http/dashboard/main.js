@@ -29,7 +29,8 @@ async function pollStatus() {
   const status = await get("v1/status");
   if ((chainId ??= status.chain_id) !== status.chain_id) return location.reload();
   if (!committee || committee.epoch < status.epoch) {
-    committee = await get("v1/validators");
+    // One that has left, or is far behind, has a status but names no committee.
+    committee = await get("v1/validators").catch(() => ({ epoch: -1, validators: [] }));
     committee.validators.sort((a, b) => b.stake - a.stake);
   }
   document.body.classList.remove("stale");
