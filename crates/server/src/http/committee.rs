@@ -56,12 +56,14 @@ fn recall<T>(
 /// Operators need these answers most when a node does not serve, so it refuses them only if it knows that they may be old.
 fn present(node: &Service) -> Result<&Epoch, Problem> {
     let epoch = node.chain.epoch_at_height(node.height() + 1);
+    // One change may still lie ahead, but hardly for one that is fetching the chain anew.
+    let ahead = if node.has_lost_disk() && !node.is_caught_up() { 0 } else { 1 };
     if node.is_retired() {
         Err(Problem::new(
             Code::CatchingUp,
             "it has left the committee, and no longer follows the chain; ask another node",
         ))
-    } else if node.chain.latest_epoch().number > epoch.number + 1 {
+    } else if node.chain.latest_epoch().number > epoch.number + ahead {
         Err(explain(Code::CatchingUp, "the committee has changed since its last block"))
     } else {
         Ok(epoch)

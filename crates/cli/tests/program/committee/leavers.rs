@@ -115,13 +115,17 @@ fn blocks_of_an_earlier_committee_that_all_have_lost_are_restored_from_a_followe
     let receipt = chain.pay_and_forget("old.json");
     chain.propose("--remove v2", 0..2);
     let boundary = chain.enact();
+    let names_no_committee = |chain: &Chain| {
+        for path in ["/v1/validators", "/v1/members"] {
+            eventually("it names no committee", || chain.get(2, path).contains(r#""code":"catching_up""#));
+        }
+    };
+    names_no_committee(&chain);
     chain.switch_off_when_told(2);
     chain.each(2..3, "rm -r v#/data");
     chain.start(2..3);
+    names_no_committee(&chain);
     chain.switch_off_when_told(2);
-    for path in ["/v1/validators", "/v1/members"] {
-        eventually("it names no committee", || chain.get(2, path).contains("has left the committee"));
-    }
     eventually("the follower crosses", || chain.height(FOLLOWER) > Some(boundary));
 
     chain.kill(0..2);
