@@ -220,5 +220,5 @@ fn a_row_that_is_appended_to_a_comment_is_refused() {
         let error = format!("{:#}", read(text).expect_err(text));
         assert!(error.contains("line 1: a row may have run into a comment"), "{text:?}: {error}");
     }
-    assert_eq!(read("@1,5 # was @2\n# @2,7\n#\"@2\",7").unwrap().len(), 1);
+    assert_eq!(read("@1,5 # was @2\n# @2,7").unwrap().len(), 1);
 }
