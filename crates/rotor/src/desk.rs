@@ -37,9 +37,9 @@ pub struct Desk<T> {
 }
 
 impl<T> Desk<T> {
-    /// A desk for the members of `committee`.
+    /// A desk that weighs peers by their stake in `committee`. Any other counts for the least.
     pub fn new(committee: &Committee, limits: Limits) -> Self {
-        let each = Budget::new(committee.size(), limits.to_one);
+        let each = Budget::new(limits.to_one);
         Self { limits, each, all: Bucket::default(), turns: Turns::new(committee.stakes()) }
     }
 

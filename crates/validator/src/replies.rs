@@ -30,7 +30,7 @@ struct Rationed<T> {
 impl<T> Rationed<T> {
     fn new(committee: &Committee, limits: Limits) -> Self {
         let peers = committee.size();
-        let shares = Budget::new(peers, limits.to_all.div_ceil(peers as u64));
+        let shares = Budget::new(limits.to_all.div_ceil(peers as u64));
         Self { desk: Desk::new(committee, limits), shares }
     }
 
@@ -65,8 +65,8 @@ impl Replies {
         let words =
             Limits { to_one: WORDS_PER_PEER_PER_S, to_all, line: WORDS_WAITING, patience: WORD_PATIENCE };
         Self {
-            asking: Budget::new(committee.size(), ANSWERS_PER_PEER_PER_S),
-            barriers: Budget::new(committee.size(), HELLOS_PER_PEER_PER_S),
+            asking: Budget::new(ANSWERS_PER_PEER_PER_S),
+            barriers: Budget::new(HELLOS_PER_PEER_PER_S),
             questions: Rationed::new(committee, questions),
             words: Rationed::new(committee, words),
         }

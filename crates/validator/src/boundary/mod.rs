@@ -9,7 +9,7 @@ use std::time::Duration;
 
 use tidewater_chain::{
     ApprovedProposal, BlockKind, Chain, EndProof, EpochChange, EpochNumber, EpochRecord, Hash, Header,
-    Height, MAX_VALIDATORS, Record, ValidatorId, epoch_of,
+    Height, Record, ValidatorId, epoch_of,
 };
 use tidewater_rotor::Budget;
 
@@ -71,8 +71,8 @@ impl Boundary {
             is_checking_end: false,
             logged: EpochRecord::latest_proven(log),
             downloads: Downloads::default(),
-            to_one: Budget::new(MAX_VALIDATORS, TO_ONE_PER_S),
-            to_all: Budget::new(1, TO_ALL_PER_S),
+            to_one: Budget::new(TO_ONE_PER_S),
+            to_all: Budget::new(TO_ALL_PER_S),
         }
     }
 

@@ -3,6 +3,7 @@
 use std::time::Duration;
 
 use tidewater_chain::{Committee, Slot, Stake, ValidatorId, ValidatorSet, quorum};
+use tidewater_rotor::PerPeer;
 
 use crate::Time;
 use crate::policy::Timing;
@@ -27,7 +28,7 @@ struct Peer {
 /// A voting validator is heard from in each slot: a vote, a word that it is ready, or its place in a certificate.
 #[derive(Debug)]
 pub(crate) struct Presence {
-    peers: Vec<Peer>,
+    peers: PerPeer<Peer>,
     timing: Timing,
     heard_stake: Stake,
     /// Since when 60% of the stake has been heard without a break.
@@ -37,38 +38,34 @@ pub(crate) struct Presence {
 }
 
 impl Presence {
-    pub(super) fn new(validators: usize, timing: Timing) -> Self {
-        let peers = vec![Peer::default(); validators];
+    pub(super) fn new(timing: Timing) -> Self {
+        let peers = PerPeer::default();
         Self { peers, timing, heard_stake: 0, quorum_since: None, surveyed_at: Time::ZERO, turn: 0 }
     }
 
-    pub(super) fn grow(&mut self, validators: usize) {
-        self.peers.resize(self.peers.len().max(validators), Peer::default());
-    }
-
     pub(super) fn on_contact(&mut self, now: Time, peer: ValidatorId) {
-        let peer = &mut self.peers[usize::from(peer)];
+        let peer = &mut self.peers[peer];
         (peer.contact_at, peer.probed_at) = (now, None);
     }
 
     /// Whether `peer` has been silent for so long that it should be pinged out of turn.
     pub(super) fn is_out_of_contact(&self, now: Time, peer: ValidatorId) -> bool {
-        now >= self.peers[usize::from(peer)].contact_at + self.timing.remeasure
+        now >= self.peers[peer].contact_at + self.timing.remeasure
     }
 
     /// Whether several pings have brought no sign of `peer`.
     pub(super) fn is_down(&self, now: Time, peer: ValidatorId) -> bool {
-        let Peer { contact_at, probed_at, .. } = self.peers[usize::from(peer)];
+        let Peer { contact_at, probed_at, .. } = self.peers[peer];
         probed_at.is_some_and(|at| now >= at.max(contact_at + self.timing.remeasure) + self.timing.stall)
     }
 
     pub(super) fn forget(&mut self, peer: ValidatorId) {
-        self.peers[usize::from(peer)] = Peer::default();
+        self.peers[peer] = Peer::default();
     }
 
     pub(super) fn hear(&mut self, now: Time, peer: ValidatorId) {
         self.on_contact(now, peer);
-        let peer = &mut self.peers[usize::from(peer)];
+        let peer = &mut self.peers[peer];
         // One that has been away could not have answered.
         if peer.heard_at.replace(now).is_none_or(|at| now >= at + self.timing.unheard / 2) {
             peer.unanswered_since = None;
@@ -80,11 +77,11 @@ impl Presence {
     }
 
     pub(crate) fn is_heard_within(&self, now: Time, peer: ValidatorId, within: Duration) -> bool {
-        self.peers[usize::from(peer)].heard_at.is_some_and(|at| now < at + within)
+        self.peers[peer].heard_at.is_some_and(|at| now < at + within)
     }
 
     pub(super) fn on_returning(&mut self, now: Time, peer: ValidatorId, from: Slot) {
-        self.peers[usize::from(peer)].returning = Some((from, now));
+        self.peers[peer].returning = Some((from, now));
     }
 
     /// Adds up the stake that is heard, and takes how long a `silence` now is. To be called on every tick.
@@ -117,20 +114,20 @@ impl Presence {
 
     /// Whether `peer` is voting, or is on its way back and will vote in `slot`.
     pub(crate) fn is_expected(&self, now: Time, peer: ValidatorId, slot: Slot) -> bool {
-        let returning = self.peers[usize::from(peer)].returning;
+        let returning = self.peers[peer].returning;
         self.is_heard(now, peer)
             || returning.is_some_and(|(from, at)| from <= slot && now < at + self.timing.silence)
     }
 
     /// Whether anyone has lately said that it cannot vote until a slot after `slot`.
     pub(crate) fn is_anyone_fenced_beyond(&self, now: Time, slot: Slot) -> bool {
-        let mut returning = self.peers.iter().filter_map(|peer| peer.returning);
+        let mut returning = self.peers.iter().filter_map(|(_, peer)| peer.returning);
         returning.any(|(from, at)| from > slot && now < at + self.timing.silence)
     }
 
     /// Whether 60% of the stake has been heard well after `peer` was.
     fn is_outlived(&self, committee: &Committee, peer: ValidatorId) -> bool {
-        let after = self.peers[usize::from(peer)].heard_at.map(|at| at + self.timing.outlived_by);
+        let after = self.peers[peer].heard_at.map(|at| at + self.timing.outlived_by);
         committee.reaches(self.stake_where(committee, |other| other.heard_at > after), quorum::CERTIFICATE)
     }
 
@@ -144,11 +141,11 @@ impl Presence {
     }
 
     fn stake_where(&self, committee: &Committee, holds: impl Fn(&Peer) -> bool) -> Stake {
-        (0..).zip(&self.peers).filter(|(_, peer)| holds(peer)).map(|(id, _)| committee.stake(id)).sum()
+        self.peers.iter().filter(|(_, peer)| holds(peer)).map(|(id, _)| committee.stake(id)).sum()
     }
 
     pub(crate) fn is_measured(&self, peer: ValidatorId) -> bool {
-        self.peers[usize::from(peer)].round_trip.is_some()
+        self.peers[peer].round_trip.is_some()
     }
 
     /// Whether to ping `peer` now.
@@ -156,7 +153,7 @@ impl Presence {
         let is_in_doubt = !self.is_measured(peer) || self.is_out_of_contact(now, peer);
         let is_urgent = is_in_doubt && !self.is_down(now, peer);
         let wait = if is_urgent { self.timing.longest_round_trip } else { self.timing.remeasure };
-        let peer = &mut self.peers[usize::from(peer)];
+        let peer = &mut self.peers[peer];
         let due = peer.pinged_at.is_none_or(|at| now >= at + wait);
         if due {
             peer.pinged_at = Some(now);
@@ -174,7 +171,7 @@ impl Presence {
     /// The peers that are voting, and have answered a ping promptly, `within` so long.
     pub(super) fn prompt(&self, now: Time, within: Duration) -> ValidatorSet {
         let is_recent = |at: Option<Time>| at.is_some_and(|at| now < at + within);
-        let peers = (0..).zip(&self.peers);
+        let peers = self.peers.iter();
         peers
             .filter(|(_, peer)| is_recent(peer.prompt_at) && is_recent(peer.heard_at))
             .map(|(id, _)| id)
@@ -183,11 +180,11 @@ impl Presence {
 
     /// Keeps the shortest recent round trip, for a longer one has only met a queue.
     pub(super) fn on_pong(&mut self, now: Time, peer: ValidatorId, sent_at: Time) {
-        self.peers[usize::from(peer)].unanswered_since = None;
+        self.peers[peer].unanswered_since = None;
         if now <= sent_at + self.timing.longest_round_trip {
-            self.peers[usize::from(peer)].prompt_at = Some(now);
+            self.peers[peer].prompt_at = Some(now);
         }
-        let (kept, sample) = (&mut self.peers[usize::from(peer)].round_trip, now.saturating_since(sent_at));
+        let (kept, sample) = (&mut self.peers[peer].round_trip, now.saturating_since(sent_at));
         if kept.is_none_or(|(best, at)| sample <= best || now >= at + ROUND_TRIP_LIFE) {
             *kept = Some((sample, now));
         }
@@ -200,17 +197,29 @@ impl Presence {
 
     /// The round trip to `peer`, if it has been measured. It is capped as [`Self::one_way`] is.
     pub(crate) fn round_trip(&self, peer: ValidatorId) -> Option<Duration> {
-        self.peers[usize::from(peer)].round_trip.map(|_| self.one_way(peer) * 2)
+        self.peers[peer].round_trip.map(|_| self.one_way(peer) * 2)
     }
 
     /// The shortest that a ping to `peer` has lately taken, however long that is.
     pub(crate) fn fastest_ping(&self, peer: ValidatorId) -> Option<Duration> {
-        self.peers[usize::from(peer)].round_trip.map(|(round_trip, _)| round_trip)
+        self.peers[peer].round_trip.map(|(round_trip, _)| round_trip)
     }
 
     /// Half the round trip to `peer`. It is capped, because a peer can pretend to be far.
     pub(crate) fn one_way(&self, peer: ValidatorId) -> Duration {
-        let measured = self.peers[usize::from(peer)].round_trip.map(|(round_trip, _)| round_trip / 2);
+        let measured = self.peers[peer].round_trip.map(|(round_trip, _)| round_trip / 2);
         measured.unwrap_or(self.timing.presumed_one_way).min(self.timing.longest_round_trip / 2)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use crate::testing::Bench;
+
+    #[test]
+    fn a_validator_beyond_the_roster_is_unheard_and_at_the_presumed_distance() {
+        let Bench { cx, peers, .. } = Bench::new(&[1; 3]);
+        assert_eq!(peers.one_way(&cx, 3), peers.one_way(&cx, 2));
+        assert!(!peers.presence().is_heard(cx.now, 3));
     }
 }
