@@ -7,12 +7,12 @@ use std::sync::Arc;
 
 use rand_chacha::ChaCha8Rng;
 use tidewater_chain::{
-    Chain, Committee, Epoch, EpochNumber, Finality, Header, Height, ValidatorId, Verifier,
+    Chain, Committee, Epoch, EpochNumber, Finality, FinalityProof, Header, Height, ValidatorId, Verifier,
 };
 use tidewater_rotor::Time;
 
 use crate::layout::{Era, Layout};
-use crate::policy::{CALLS_AHEAD, MAX_VOLUME_BLOCKS, MOST_VOLUMES_AHEAD, SWAMPED_COST};
+use crate::policy::{CALLS_AHEAD, MAX_PROOF_HEADERS, MAX_VOLUME_BLOCKS, MOST_VOLUMES_AHEAD, SWAMPED_COST};
 use crate::{Counter, Custody, Disk, Message, Outlook, Output};
 
 /// Volume `v` holds the blocks from height `v * volume_blocks + 1` on.
@@ -117,6 +117,28 @@ impl Context<'_> {
     /// A block's header and its own certificates from our log, for one who can do without those that cannot be read.
     pub(crate) fn entry(&self, height: Height) -> Option<(Header, Option<Finality>)> {
         Some((self.disk.header(height)?, self.disk.certificates(height).flatten()))
+    }
+
+    /// A block's proof from our own disk.
+    pub(crate) fn proof(&self, height: Height) -> Option<FinalityProof> {
+        let mut headers = Vec::new();
+        for height in (height..=self.disk.tip()).take(MAX_PROOF_HEADERS) {
+            let (header, finality) = self.entry(height)?;
+            headers.push(header);
+            if let Some(finality) = finality {
+                return Some(FinalityProof { header: headers.remove(0), descendants: headers, finality });
+            }
+        }
+        None
+    }
+
+    /// The blocks of `volume` that we hold whole, though they are before the log's first: left behind by a leap, or rescued.
+    pub(crate) fn remnants(&self, volume: Volume) -> Vec<Height> {
+        let (first, left) = (self.disk.first(), self.disk.left_behind());
+        let is_held = |height: &Height| {
+            left.iter().any(|it| it.contains(height)) || self.disk.next_rescued(*height) == Some(*height)
+        };
+        self.terms.heights(volume).take_while(|&height| height < first).filter(is_held).collect()
     }
 
     /// The volume that the next final block belongs to. All before it are complete.

@@ -3,7 +3,7 @@
 //! That is so once 80% of its stake says that it holds all that is due to it of every earlier epoch. Nothing is stored: after a
 //! restart, the same poll finds it out again.
 
-use tidewater_chain::{EpochNumber, MAX_VALIDATORS, ValidatorId, quorum};
+use tidewater_chain::{EpochNumber, ValidatorId, quorum};
 use tidewater_rotor::Budget;
 
 use crate::context::Context;
@@ -34,7 +34,7 @@ fn standing(cx: &Context, shelf: &Shelf) -> Standing {
 
 impl Handover {
     pub(crate) fn new() -> Self {
-        Self { poll: Poll::default(), answers: Budget::new(MAX_VALIDATORS, ANSWERS_PER_S), whole_percent: 0 }
+        Self { poll: Poll::default(), answers: Budget::new(ANSWERS_PER_S), whole_percent: 0 }
     }
 
     /// Anyone with a link may ask, for a leaver may have slept through its release.
@@ -57,7 +57,7 @@ impl Handover {
         }
         // During the activation delay, a member has nothing to learn.
         if era.present + 1 != era.latest || era.settled < era.present || !committee.contains(me) {
-            self.poll.call(cx, committee, &Message::HowFar);
+            self.poll.call(cx, committee.ids(), &Message::HowFar);
         }
         let ours = standing(cx, shelf);
         let part = |test: &dyn Fn(&Standing) -> bool| {

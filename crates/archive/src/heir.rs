@@ -177,8 +177,10 @@ impl Heir {
             self.copy(cx, library)?;
         }
         library.shelf.copying = self.copies.keys().copied().collect();
+        let surplus = library.shelf.surplus().iter().copied().filter(is_free);
+        let surplus = Vec::from_iter(surplus.take(cx.terms.volumes_ahead().max(1)));
         if cx.now >= self.delete_at
-            && let Some(volume) = library.shelf.surplus().iter().copied().find(is_free)
+            && let Some(volume) = library.find_replaced(cx, surplus)
         {
             let bytes = library.shelf.delete_surplus(cx, volume)?;
             self.delete_at = cx.now + time_for(cx.cost(bytes.max(READ_COST_BYTES)), CHECK_RATE);

@@ -86,6 +86,11 @@ impl Layout {
         last.map(|(_, it)| self.shares_in(it, keeper)).unwrap_or_default()
     }
 
+    /// Whether `keeper` is in no committee from the `present` epoch on.
+    pub(crate) fn has_left(&self, keeper: ValidatorId, present: EpochNumber) -> bool {
+        !self.keepers.iter().take_while(|(number, _)| *number >= present).any(|(_, it)| it.contains(keeper))
+    }
+
     /// The latest epoch, and its committee.
     pub(crate) fn latest(&self) -> (EpochNumber, &Committee) {
         (self.keepers[0].0, &self.keepers[0].1)

@@ -3,7 +3,7 @@
 //! The final chain is cut into **volumes** of a few dozen blocks, and each volume into **stripes**. A stripe is coded
 //! into one **cell** for each validator, sized by stake, so that the cells of any 40% of the stake give it back. A
 //! validator's cells of one volume are its **share**. It drops the volume's blocks only if its disk is short of room, and
-//! 80% of the stake has told it that their shares are durable. When the committee changes, shares are handed on whole.
+//! 80% of the stake has just read its shares and found them sound. When the committee changes, shares are handed on whole.
 //!
 //! An [`Archivist`] does all of that for one validator, apart from consensus. It has no sockets, clocks, threads or
 //! unseeded randomness, and reaches the disk only through the [`Disk`] that it is lent. So the node and the simulator drive
@@ -11,6 +11,7 @@
 
 mod appeal;
 mod archivist;
+mod audit;
 mod catalogue;
 mod code;
 mod context;
@@ -46,6 +47,6 @@ pub use code::Code;
 pub use context::{Volume, volume_blocks};
 pub use io::{Answer, Counter, Disk, Outlook, Output, Question};
 pub use layout::{ShareId, overlaps};
-pub use message::{Custody, Grade, Message, Parcel, Standing, Word};
+pub use message::{Custody, Finding, Grade, Message, Parcel, Standing, Word};
 pub use policy::{CHUNK_BYTES, DEFAULT_RETAINED_BLOCKS, MAX_QUESTIONS, OFFERED_VOLUMES, check_retention};
 pub use stock::{Shortfall, Stock};

@@ -6,10 +6,10 @@
 use std::ops::Range;
 use std::sync::Arc;
 
-use tidewater_chain::{BlockId, Finality, Header, Height};
+use tidewater_chain::{BlockId, Finality, Hash, Header, Height};
 use tidewater_rotor::{Time, Urn};
 
-use crate::catalogue::Catalogue;
+use crate::catalogue::{Catalogue, Manifest};
 use crate::context::Context;
 use crate::download::Line;
 use crate::gather::{CATALOGUE_COPIES, Sources};
@@ -27,6 +27,13 @@ impl From<Arc<Catalogue>> for Outline {
 }
 
 impl Outline {
+    /// From all of a volume's blocks, each proven by itself.
+    pub(crate) fn of_proven(entries: Vec<(Header, Option<Finality>)>) -> Self {
+        let (headers, certificates) = entries.into_iter().unzip();
+        let manifest = Manifest { headers, first_keys: Vec::new(), root: Hash::ZERO };
+        Self(Arc::new(Catalogue { manifest, certificates }))
+    }
+
     pub(crate) fn headers(&self) -> &[Header] {
         &self.0.manifest.headers
     }

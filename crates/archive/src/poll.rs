@@ -66,15 +66,20 @@ impl<T> Poll<T> {
         self.all_called_at.is_some_and(|at| now >= at + TIMEOUT)
     }
 
-    /// Puts the `question` to the next few of `committee`, if it is time. Each round calls all, for an answer may have changed.
-    pub(crate) fn call(&mut self, cx: &mut Context, committee: &Committee, question: &Message) {
+    /// Puts the `question` to the next few of `peers`, if it is time. Each round calls all, for an answer may have changed.
+    pub(crate) fn call(
+        &mut self,
+        cx: &mut Context,
+        peers: impl Iterator<Item = ValidatorId>,
+        question: &Message,
+    ) {
         if cx.now < self.call_at {
             return;
         }
         if self.uncalled.is_empty() {
             self.round += 1;
             self.answers.retain(|_, (round, _)| *round + ROUNDS_KEPT > self.round);
-            self.uncalled.extend(committee.ids().filter(|&id| id != cx.terms.me));
+            self.uncalled.extend(peers.filter(|&id| id != cx.terms.me));
             self.uncalled.shuffle(cx.rng);
         }
         let rest = self.uncalled.len().saturating_sub(CALLS_PER_TICK);

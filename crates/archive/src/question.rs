@@ -9,6 +9,7 @@ use tidewater_chain::{Block, FinalityProof, Header, Height, Slot, TRANSFER_BYTES
 use crate::catalogue::block_stripes;
 use crate::context::{Context, Terms};
 use crate::library::Library;
+use crate::outline::Outline;
 use crate::{Answer, Question, Volume, index};
 
 pub(crate) enum Inquiry {
@@ -18,10 +19,10 @@ pub(crate) enum Inquiry {
         volumes: Range<Volume>,
         wants_block: bool,
     },
-    /// The `volumes` are yet to be searched, but for so many blocks of each, and so are the blocks at `heights`.
+    /// The `volumes` are yet to be searched, but for the blocks of each that have a bit, and so are the blocks at `heights`.
     Transfer {
         id: TransferId,
-        volumes: Vec<(Volume, usize)>,
+        volumes: Vec<(Volume, u64)>,
         heights: Vec<Height>,
     },
     Block(Height),
@@ -64,9 +65,11 @@ impl Inquiry {
     pub(crate) fn stage(&self) -> (Discriminant<Self>, [usize; 3]) {
         let counts = match self {
             Self::Slot { volumes, .. } => [(volumes.end - volumes.start) as usize, 0, 0],
-            Self::Transfer { volumes, heights, .. } => {
-                [volumes.len(), volumes.iter().map(|(_, passed)| passed).sum(), heights.len()]
-            }
+            Self::Transfer { volumes, heights, .. } => [
+                volumes.len(),
+                volumes.iter().map(|(_, passed)| passed.count_ones() as usize).sum(),
+                heights.len(),
+            ],
             Self::Block(_) => [0; 3],
             Self::Proof { headers, .. } => [headers.len(), 0, 0],
         };
@@ -134,41 +137,64 @@ impl Inquiry {
     }
 }
 
-/// Looks at the middle one of `volumes`. Gives the block's height if it is there, and else halves them.
+/// Looks at one of `volumes`. Gives the block's height if it is there, and else narrows them. That is the middle one, unless it is
+/// lost.
 fn narrow(
     cx: &mut Context,
     library: &mut Library,
     slot: Slot,
     volumes: &mut Range<Volume>,
 ) -> Option<Option<Height>> {
-    let middle = volumes.start.midpoint(volumes.end - 1);
-    match library.outline(cx, middle)?.headers().iter().find(|header| header.slot >= slot) {
-        Some(header) if header.parent.slot < slot => return Some(Some(header.height)),
-        Some(_) => volumes.end = middle,
-        None => volumes.start = middle + 1,
+    let decides = |header: &Header| header.parent.slot < slot && slot <= header.slot;
+    for volume in probes(volumes.clone()) {
+        if let Some(outline) = library.outline(cx, volume) {
+            match outline.headers().iter().find(|header| header.slot >= slot) {
+                Some(header) if decides(header) => return Some(Some(header.height)),
+                Some(_) => volumes.end = volume,
+                None => volumes.start = volume + 1,
+            }
+            return Some(None);
+        }
+        if let Some((header, _)) = library.remnant_entries(cx, volume).0.iter().find(|it| decides(&it.0)) {
+            return Some(Some(header.height));
+        }
+        if volume == middle(volumes) && !library.shows_loss(cx, volume) {
+            break;
+        }
     }
-    Some(None)
+    None
 }
 
-/// The heights in `volume` that may hold `id`, of which so many blocks have been `passed`.
+fn middle(volumes: &Range<Volume>) -> Volume {
+    volumes.start.midpoint(volumes.end - 1)
+}
+
+/// The middle one of `volumes`, and then some on each side of it, ever nearer to the ends.
+fn probes(volumes: Range<Volume>) -> impl Iterator<Item = Volume> {
+    let (first, middle, last) = (volumes.start, middle(&volumes), volumes.end - 1);
+    let sides =
+        [2, 8, Volume::MAX].map(|part| [first + (middle - first) / part, last - (last - middle) / part]);
+    [middle].into_iter().chain(sides.into_iter().flatten())
+}
+
+/// The heights in `volume` that may hold `id`, of which some blocks have been `passed`.
 fn search(
     cx: &mut Context,
     library: &mut Library,
-    (volume, passed): (Volume, &mut usize),
+    (volume, passed): (Volume, &mut u64),
     id: &TransferId,
     may_scan: &mut bool,
 ) -> Option<Vec<Height>> {
     let Some(catalogue) = library.catalogue(cx, volume) else {
-        let outline = library.outline(cx, volume).filter(|_| std::mem::take(may_scan))?;
-        return scan(cx, library, outline.headers(), passed, id);
+        return scan(cx, library, (volume, passed), id, may_scan);
     };
     let manifest = &catalogue.manifest;
     let (before, mut heights) = (block_stripes(&manifest.headers).len(), Vec::new());
     for stripe in index::stripes_for(&manifest.first_keys, id).map(|stripe| (before + stripe) as u8) {
         let Some(keys) = library.stripe(cx, volume, stripe) else {
             // Nobody holds the index whole. It is still asked for meanwhile, for it is far the shorter way.
-            let must_scan = library.is_held_only_whole(cx, volume, stripe) && std::mem::take(may_scan);
-            return must_scan.then(|| scan(cx, library, &manifest.headers, passed, id)).flatten();
+            let must_scan = library.is_held_only_whole(cx, volume, stripe);
+            return must_scan.then(|| scan(cx, library, (volume, passed), id, may_scan)).flatten();
         };
         heights.extend(index::places(&keys, id).map(|place| manifest.headers[usize::from(place)].height));
     }
@@ -179,14 +205,24 @@ fn search(
 fn scan(
     cx: &mut Context,
     library: &mut Library,
-    headers: &[Header],
-    passed: &mut usize,
+    (volume, passed): (Volume, &mut u64),
     id: &TransferId,
+    may_scan: &mut bool,
 ) -> Option<Vec<Height>> {
-    *passed += headers[*passed..].iter().take_while(|header| header.transfers == 0).count();
-    let Some(&Header { height, .. }) = headers.get(*passed) else { return Some(Vec::new()) };
+    let (outline, heights) = (library.outline(cx, volume), cx.terms.heights(volume));
+    let bit = |height: Height| 1 << (height - heights.start());
+    outline
+        .iter()
+        .flat_map(Outline::headers)
+        .filter(|it| it.transfers == 0)
+        .for_each(|it| *passed |= bit(it.height));
+    let Some(next) = heights.clone().find(|&it| *passed & bit(it) == 0) else { return Some(Vec::new()) };
+    let remnant = library.remnants(cx, volume).into_iter().find(|&it| *passed & bit(it) == 0);
+    let height =
+        remnant.or_else(|| (outline.is_some() && library.is_held_whole(cx, volume)).then_some(next))?;
+    std::mem::take(may_scan).then_some(())?;
     let is_there = library.whole_block(cx, height)?.body().ids().contains(id);
-    *passed += 1;
+    *passed |= bit(height);
     is_there.then(|| vec![height])
 }
 
@@ -196,7 +232,7 @@ fn prove(
     height: Height,
     headers: &mut Vec<Header>,
 ) -> Option<FinalityProof> {
-    loop {
+    let finality = loop {
         let next = height + headers.len() as Height;
         let (own, volume) = (cx.entry(next), cx.terms.volume_of(next));
         if own.is_none()
@@ -206,6 +242,10 @@ fn prove(
             continue;
         }
         let Some((header, finality)) = own.or_else(|| Some(library.outline(cx, volume)?.entry(next))) else {
+            if let Some(FinalityProof { header, descendants, finality }) = library.remnant_proof(cx, next) {
+                headers.extend([header].into_iter().chain(descendants));
+                break finality;
+            }
             // One certificate can settle many volumes, and each takes round trips. So it sends for as many again.
             let passed = (volume - cx.terms.volume_of(height)).min(cx.terms.volumes_ahead() as Volume);
             for ahead in volume + 1..cx.terms.volume_of(cx.disk.first()).min(volume + 1 + passed) {
@@ -215,11 +255,8 @@ fn prove(
         };
         headers.push(header);
         if let Some(finality) = finality {
-            return Some(FinalityProof {
-                header: headers.remove(0),
-                descendants: std::mem::take(headers),
-                finality,
-            });
+            break finality;
         }
-    }
+    };
+    Some(FinalityProof { header: headers.remove(0), descendants: std::mem::take(headers), finality })
 }

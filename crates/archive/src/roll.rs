@@ -6,24 +6,32 @@
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
-use tidewater_chain::{Committee, EpochNumber, Hash, Stake, ValidatorId, quorum};
-use tidewater_rotor::Urn;
+use tidewater_chain::{Committee, EpochNumber, Hash, Height, Stake, ValidatorId, quorum};
+use tidewater_rotor::{Time, Urn};
 
+use crate::audit::Auditor;
 use crate::context::{Context, Terms};
 use crate::layout::Layout;
-use crate::policy::{ANSWERING_PERCENT, HOLDING_PERCENT, TIMEOUT};
+use crate::policy::{ANSWERING_PERCENT, HOLDING_PERCENT, RESPITE, TIMEOUT};
 use crate::poll::{Poll, calling_time, percent};
-use crate::{Message, Volume, Word, volume_blocks};
+use crate::{Finding, Message, Volume, Word, volume_blocks};
 
 pub(crate) struct Roll {
     layout: Arc<Layout>,
     /// Each word comes with the epoch for which its sender holds all the shares that are due to it, if it does.
     poll: Poll<(Word, Option<EpochNumber>)>,
+    /// Paces the requests for audits.
+    audit: Poll<()>,
+    /// What each has found by reading its share, after when it said so.
+    findings: BTreeMap<ValidatorId, (Time, Finding)>,
+    /// The blocks of those who hold only some.
+    remnants: BTreeMap<ValidatorId, u64>,
 }
 
 impl Roll {
     pub(crate) fn new(terms: &Terms, volume: Volume) -> Self {
-        Self { layout: terms.layout(volume), poll: Poll::default() }
+        let (poll, audit, findings, remnants) = Default::default();
+        Self { layout: terms.layout(volume), poll, audit, findings, remnants }
     }
 
     /// Whether all have been called, and have had time to answer.
@@ -31,27 +39,35 @@ impl Roll {
         self.poll.has_gone_round()
     }
 
-    /// How many more volumes end before all have answered, so that their rolls must be called alongside. None if this one
+    /// How many more volumes end before all have answered and read, so that their rolls must be called alongside. None if this one
     /// has not been enough, for those who lack a share go by which one we keep calling for.
     pub(crate) fn volumes_alongside(&self, terms: &Terms) -> Volume {
         let lasts = terms.chain.slot_time() * volume_blocks(&terms.chain) as u32;
         if self.has_gone_round() {
             0
         } else {
-            (calling_time(terms) + TIMEOUT / 2).div_duration_f64(lasts) as Volume
+            (2 * calling_time(terms) + TIMEOUT).div_duration_f64(lasts) as Volume
         }
     }
 
     /// Calls the next few, if it is time.
     pub(crate) fn call(&mut self, cx: &mut Context, volume: Volume) {
         self.layout = cx.terms.layout(volume);
-        self.poll.call(cx, self.layout.roster(), &Message::Call(volume));
+        self.poll.call(cx, self.layout.roster().ids(), &Message::Call(volume));
     }
 
     pub(crate) fn on_word(&mut self, from: ValidatorId, word: Word, covers: Option<EpochNumber>) {
         if self.layout.roster().contains(from) {
             self.poll.on_answer(from, (word, covers));
         }
+    }
+
+    pub(crate) fn on_audited(&mut self, now: Time, from: ValidatorId, finding: Finding) {
+        self.findings.insert(from, (now, finding));
+    }
+
+    pub(crate) fn on_remnants(&mut self, from: ValidatorId, blocks: u64) {
+        self.remnants.insert(from, blocks);
     }
 
     /// The peers whose word passes `test`.
@@ -64,7 +80,20 @@ impl Roll {
 
     /// The same, to be drawn by stake.
     pub(crate) fn urn(&self, test: impl Fn(&Word) -> bool + Clone) -> Urn {
-        self.those(test).map(|peer| (peer, self.layout.roster().stake(peer))).filter(|it| it.1 > 0).collect()
+        self.by_stake(self.those(test))
+    }
+
+    /// The same, and those who hold the block at `height` among their remnants.
+    pub(crate) fn urn_for(&self, terms: &Terms, height: Height, test: impl Fn(&Word) -> bool) -> Urn {
+        let place = height - terms.heights(terms.volume_of(height)).start();
+        let has_it = |peer| self.remnants.get(&peer).is_some_and(|blocks| blocks >> place & 1 == 1);
+        self.by_stake(
+            self.poll.answers().filter(|(peer, (word, _))| test(word) || has_it(*peer)).map(|it| it.0),
+        )
+    }
+
+    fn by_stake(&self, peers: impl Iterator<Item = ValidatorId>) -> Urn {
+        peers.map(|peer| (peer, self.layout.roster().stake(peer))).filter(|it| it.1 > 0).collect()
     }
 
     /// The greatest part that `validators` are of any committee that keeps the volume, in percent.
@@ -72,14 +101,45 @@ impl Roll {
         self.layout.keepers.iter().map(|(_, it)| percent(it, validators.clone())).max().unwrap_or(0)
     }
 
-    /// Whether so much of the latest committee holds all its shares with the digest of `ours` that the whole blocks may go.
-    /// We count if our own word `covers` that epoch.
-    pub(crate) fn is_safe(&self, terms: &Terms, ours: Hash, covers: Option<EpochNumber>) -> bool {
-        let (epoch, committee) = self.layout.latest();
-        let words = self.poll.answers().map(|(peer, &(word, covers))| (peer, word.share, covers));
-        let holders = words.chain([(terms.me, Some(ours), covers)]);
-        let holders = holders.filter(|&(_, share, covers)| share == Some(ours) && covers == Some(epoch));
-        percent(committee, holders.map(|it| it.0)) >= HOLDING_PERCENT
+    /// Ourselves, and those who claim the same as `ours`.
+    fn claimants(&self, terms: &Terms, ours: Finding) -> impl Iterator<Item = ValidatorId> {
+        let peers = self.poll.answers().filter(move |(_, word)| Finding::claimed(**word) == Some(ours));
+        peers.map(|(peer, _)| peer).chain([terms.me])
+    }
+
+    /// Whether so much of the latest committee claims the same as `ours` that an [audit](Self::audit) may succeed.
+    pub(crate) fn is_claimed(&self, terms: &Terms, ours: Finding) -> bool {
+        percent(self.layout.latest().1, self.claimants(terms, ours)) >= HOLDING_PERCENT
+    }
+
+    /// Says whether as much has just read its shares, so that other copies may go. Until then it asks those who have not.
+    pub(crate) fn audit(
+        &mut self,
+        cx: &mut Context,
+        auditor: &mut Auditor,
+        volume: Volume,
+        ours: Finding,
+    ) -> bool {
+        if !self.is_claimed(cx.terms, ours) {
+            self.end_audit();
+            return false;
+        }
+        self.findings.retain(|_, (at, finding)| cx.now < *at + RESPITE && *finding == ours);
+        let (read, unread): (Vec<_>, Vec<_>) =
+            self.claimants(cx.terms, ours).partition(|id| self.findings.contains_key(id));
+        let is_ours_read = read.contains(&cx.terms.me);
+        if is_ours_read && percent(self.layout.latest().1, read.into_iter()) >= HOLDING_PERCENT {
+            return true;
+        }
+        if !is_ours_read {
+            auditor.ask(cx.terms.me, volume);
+        }
+        self.audit.call(cx, unread.into_iter(), &Message::Audit(volume));
+        false
+    }
+
+    pub(crate) fn end_audit(&mut self) {
+        self.findings.clear();
     }
 
     /// Whether the honest may have too few shares to decode. It takes their own word, so being cut off among liars is not enough.

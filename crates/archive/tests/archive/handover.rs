@@ -299,3 +299,27 @@ fn among_1200_an_admission_moves_little_more_than_the_shares() {
     println!("{fetched} of those sent were cells and catalogues");
     assert!(fetched < grown * 3 / 2);
 }
+
+/// Under four fifths are up after the restart, so nobody learns again that the hand-overs have ended.
+#[test]
+fn after_a_restart_of_all_old_blocks_are_not_sought_first_among_keys_that_are_long_gone() {
+    let mut world = World::archived(&[1; 4], &BLOCKS);
+    for first in (0..48).step_by(4) {
+        world.change(
+            [remove(first as u32..first as u32 + 4), admit(first as u16 + 4..first as u16 + 8)].concat(),
+        );
+        (first + 4..first + 8).for_each(|id| world.start(id));
+        run_until_released(&mut world, first..first + 4);
+    }
+    world.stop(48);
+    (49..52).for_each(|id| world.start(id));
+    for id in 49..52 {
+        let asked_at = world.now;
+        world.check(id, Question::Block(1), 1);
+        assert!(
+            (world.now - asked_at).as_millis() < 1_200,
+            "more than one timeout: {:?}",
+            world.now - asked_at
+        );
+    }
+}

@@ -6,13 +6,13 @@ use tidewater_chain::{Hash, Header, Height};
 use crate::world::{WINDOW, World};
 
 /// The third volume's last block has no certificates of its own, and the second volume is empty.
-const TRANSFERS: [u64; 16] = [7_000, 0, 50, 90, 0, 0, 0, 0, 3, 0, 40, 5, 1, 1, 1, 1];
-const LAST: Height = TRANSFERS.len() as Height;
+pub(crate) const TRANSFERS: [u64; 16] = [7_000, 0, 50, 90, 0, 0, 0, 0, 3, 0, 40, 5, 1, 1, 1, 1];
+pub(crate) const LAST: Height = TRANSFERS.len() as Height;
 /// Validator 0 is far too small to vouch for anything. 1 is to lie.
-const STAKES: [u64; 6] = [1, 18, 21, 20, 20, 20];
+pub(crate) const STAKES: [u64; 6] = [1, 18, 21, 20, 20, 20];
 
 /// All have coded their blocks, and have room to keep them.
-fn roomy(stakes: &[u64], transfers: &[u64]) -> World {
+pub(crate) fn roomy(stakes: &[u64], transfers: &[u64]) -> World {
     let mut world = World::new(stakes, transfers);
     world.members.iter_mut().for_each(|member| member.disk.room = Height::MAX);
     world.run_until(|world| world.members.iter().all(|it| it.disk.files.len() as Height == it.disk.tip / 4));
@@ -21,12 +21,12 @@ fn roomy(stakes: &[u64], transfers: &[u64]) -> World {
 
 /// Checks that all come to have the very shares that they have in `sound`.
 #[track_caller]
-fn check_shares(world: &mut World, sound: &World) {
+pub(crate) fn check_shares(world: &mut World, sound: &World) {
     world.run_until(|world| (0..world.members.len()).all(|id| world.shortfall(id).is_none()));
     assert!(world.members.iter().zip(&sound.members).all(|(it, sound)| it.disk.files == sound.disk.files));
 }
 
-fn look_up(world: &World, height: Height) -> Question {
+pub(crate) fn look_up(world: &World, height: Height) -> Question {
     let body = world.block(height).body();
     Question::Transfer { id: body.ids()[0], expires: body.transfers()[0].payment.expires, before: LAST + 1 }
 }

@@ -132,6 +132,7 @@ structs! {
     snapshot::Request: height tier group places;
     snapshot::Fragment: height tier index bytes;
     archive::Word: share custody;
+    archive::Finding: digest epoch;
     archive::Standing: whole settled;
 }
 
@@ -323,6 +324,7 @@ impl Mangle for snapshot::Message {
 impl Mangle for archive::Parcel {
     fn mangle(&mut self, dice: &mut Dice) {
         let (mut volume, mut stripe, mut share) = match *self {
+            Self::Proof(ref mut height) | Self::Block(ref mut height) => return height.mangle(dice),
             Self::Catalogue(volume) | Self::Gift(volume) => (volume, 0, None),
             Self::Cell(volume, stripe) | Self::Stripe(volume, stripe) | Self::SpareCell(volume, stripe) => {
                 (volume, stripe, None)
@@ -365,6 +367,9 @@ impl Mangle for archive::Message {
             Self::Call(volume) | Self::Offer(volume) | Self::Accept(volume) | Self::Ready(volume) => {
                 volume.mangle(dice)
             }
+            Self::Audit(volume) => volume.mangle(dice),
+            Self::Audited(volume, finding) => one_of!(dice; volume, finding),
+            Self::Remnants(volume, blocks) => one_of!(dice; volume, blocks),
             Self::Word(volume, word) => one_of!(dice; volume, word),
             Self::WordIn(volume, word, covers) => one_of!(dice; volume, word, covers),
             Self::HowFar => *self = Self::Standing(archive::Standing { whole: Some(1), settled: u32::MAX }),
