@@ -1,9 +1,9 @@
-//! Brings a running validator the old blocks that its peers have lost.
+//! Brings a running validator the blocks that its peers have lost.
 
-use std::ops::RangeInclusive;
+use std::ops::{Range, RangeInclusive};
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, anyhow, bail, ensure};
 use futures_util::{StreamExt, stream};
@@ -11,7 +11,7 @@ use serde_json::json;
 use tidewater_api::Code;
 use tidewater_chain::Height;
 use tidewater_client::{Client, Endpoint, ProvenBlock, within};
-use tidewater_node::{Config, restore_block, wanted_blocks};
+use tidewater_node::{Config, cut_off_blocks, restore_block, wanted_blocks};
 use tokio::task::spawn_blocking;
 
 use crate::connection::UrlParser;
@@ -28,8 +28,9 @@ const BUSY_RETRIES: u32 = 30;
 /// Give a running validator the old blocks that its peers can no longer rebuild
 ///
 /// Run this if `tidewater status` says so, on the validator's machine, as its user or root. It fetches the blocks of which the
-/// validator lacks its share, and checks each against the genesis, so the source need not be trusted. The validator then serves
-/// them, and the other validators make their shares from it. It is safe to stop this command, and to run it again.
+/// validator lacks its share, and those that damage has cut off from its chain. It checks each against the genesis, so the source
+/// need not be trusted. The validator then serves them, and the other validators make their shares from it.
+/// It is safe to stop this command, and to run it again.
 #[derive(clap::Args)]
 #[command(
     after_help = "Example:\n  tidewater restore --from https://follower.example --config validator.toml"
@@ -58,8 +59,9 @@ impl Restore {
         let Config { genesis, data_dir, .. } = Config::load(&self.config)?;
         let client = Client::new(Arc::new(files::read_chain(&genesis)?), self.from.clone());
         let (mut next, last) = self.heights.clone().unwrap_or(1..=Height::MAX).into_inner();
-        let (mut restored, mut missed, mut first_failure) = (0, 0, None);
         let spinner = spinner("Restoring blocks");
+        let (mut restored, mut missed, mut first_failure) = (0, 0, None);
+        let rejoined = restore_chain(&client, &data_dir, out).await?;
         while next <= last
             && let Some(volume) = wanted_blocks(&data_dir, next, self.heights.is_some())?
         {
@@ -83,12 +85,22 @@ impl Restore {
                  kept them. The first failure: {failure:#}"
             );
         }
-        let words = match (restored, self.heights) {
-            (0, Some(_)) => bail!("the validator has not archived any of those heights yet"),
-            (0, None) => {
+        if rejoined.contains(&next) {
+            next = rejoined.end;
+        }
+        let (archived, restored) = (restored, restored + (rejoined.end - rejoined.start));
+        ensure!(
+            self.heights.is_none() || next > last,
+            "{restored} blocks are restored, but not those from height {next} on, for the validator has not archived them yet"
+        );
+        let words = match (archived, restored) {
+            (_, 0) => {
                 "This validator needs no block. If another's status asks for blocks, run this on that one."
                     .to_owned()
             }
+            (0, _) => format!(
+                "Restored {restored} blocks that damage had cut off. The other validators fetch them from this one."
+            ),
             _ => format!(
                 "Restored {restored} blocks. The validator serves them now, and all validators make their shares again from \
                  them. `tidewater status` says \"not whole\" at each until it has."
@@ -109,6 +121,24 @@ impl Restore {
         }
         bail!("no source can be used: {}", faults.join("; "))
     }
+}
+
+/// Brings the blocks that damage has cut off from the validator's chain, and gives their heights.
+async fn restore_chain(client: &Client, data_dir: &Path, out: Output) -> Result<Range<Height>> {
+    let Some(heights) = cut_off_blocks(data_dir)? else { return Ok(0..0) };
+    let outcome = restore_volume(client, data_dir, heights.clone(), out).await?;
+    // Its own log may have the last few, if the source lacks them. And only once it has caught up does it know what else it lacks.
+    let end = Instant::now() + PATIENCE;
+    while Instant::now() < end
+        && (cut_off_blocks(data_dir)?.is_some() || wanted_blocks(data_dir, 1, false).is_err())
+    {
+        tokio::time::sleep(PAUSE).await;
+    }
+    if let Some(left) = cut_off_blocks(data_dir)? {
+        let cause = outcome.err().unwrap_or_else(|| anyhow!("run this again"));
+        return Err(cause.context(format!("the validator's chain still ends before height {}", left.start())));
+    }
+    Ok(*heights.start()..heights.end() + 1)
 }
 
 /// The outer error is the validator's, and the inner one the sources'.

@@ -1,6 +1,7 @@
 //! The final blocks that a start has found in the log, above the damage that ended its chain.
 
 use std::collections::BTreeMap;
+use std::ops::RangeInclusive;
 use std::sync::Arc;
 
 use parking_lot::Mutex;
@@ -50,6 +51,11 @@ impl Unreached {
             rows.get(rows.partition_point(|row| row.header.height < height)).copied()
         };
         std::iter::successors(next(height), move |row| next(row.header.height + 1))
+    }
+
+    /// Their heights, with those of the damaged ones among them.
+    pub fn heights(&self) -> Option<RangeInclusive<Height>> {
+        Some(self.reader.tip().height + 1..=self.last()?.header.height).filter(|it| !it.is_empty())
     }
 
     pub(crate) fn last(&self) -> Option<Row> {

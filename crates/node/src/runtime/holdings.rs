@@ -11,6 +11,7 @@ use tidewater_archive::{Disk, Volume};
 use tidewater_chain::{Batch, Block, Body, Finality, Header, Height, Transfer};
 use tidewater_server::report_failure;
 use tidewater_store::{Error, Rescued, Room, Shares};
+use tidewater_validator::Event;
 
 use super::Handle;
 use crate::Config;
@@ -56,17 +57,22 @@ impl<'a> Holdings<'a> {
         Self { node, shares, rescued, room: None, measured: None }
     }
 
-    /// Checks a block from the operator, and keeps it among the rescued. Says no if those take a quarter of the free room already.
+    /// Checks a block from the operator. One that our chain lacks goes to the validator, and any other is kept among the
+    /// rescued. Says no if those take a quarter of the free room already.
     pub(super) fn restore(&self, FinalBlock { proof, transfers }: FinalBlock) -> Result<bool> {
-        if self.node.archive.measure_free_bytes().is_some_and(|free| 3 * self.rescued.bytes() >= free) {
-            return Ok(false);
-        }
         let chain = &*self.node.chain;
         proof.verify(chain).context("the block is not final on this validator's chain")?;
         let body = Body::from(&Batch::new(&chain.id(), transfers.unwrap_or_default()));
         let block =
             Block::join(&chain.id(), proof.header, body).context("these are not the block's transfers")?;
         let own = proof.descendants.is_empty().then_some(proof.finality);
+        if proof.header.height > self.tip() {
+            self.node.inbox.report(Event::Archived(block.into(), own.map(Box::new)));
+            return Ok(true);
+        }
+        if self.node.archive.measure_free_bytes().is_some_and(|free| 3 * self.rescued.bytes() >= free) {
+            return Ok(false);
+        }
         self.rescued.put(proof.header, own, block.body().transfers())?;
         Ok(true)
     }

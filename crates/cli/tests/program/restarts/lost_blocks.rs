@@ -47,3 +47,72 @@ fn a_lost_volume_that_one_operator_restores_from_a_follower_comes_back_at_all_va
     }
     assert_eq!(chain.folder.json(&restore(&follower))["restored_blocks"], 0);
 }
+
+/// Makes a transfer, and waits until all up to the `last` node have its block. Gives the receipt, and that block's height.
+fn pay_and_follow(chain: &Chain, last: u16) -> (serde_json::Value, u64) {
+    let (shop, port) = (chain.folder.ok("address shop.key"), chain.port(0));
+    chain.folder.ok(&format!(
+        "transfer --key shop.key --to {shop} --amount 5 --api 127.0.0.1:{port} --receipt paid.json"
+    ));
+    let receipt: serde_json::Value = serde_json::from_str(&chain.folder.read("paid.json")).unwrap();
+    let height = receipt["block"]["header"]["height"].as_u64().unwrap();
+    eventually("all have it", || (0..=last).all(|id| chain.height(id) > Some(height + 2)));
+    (receipt, height)
+}
+
+/// Restarts all, each with a bit flipped in another byte of the transfer of `receipt`.
+fn damage_every_log(chain: &mut Chain, receipt: &serde_json::Value, height: u64) {
+    chain.kill(chain.all());
+    let tidewater_chain::Signature(signature) =
+        serde_json::from_value(receipt["transfer"]["signature"].clone()).unwrap();
+    for id in chain.all() {
+        let path = chain.folder.path(&format!("v{id}/data/log/00000000"));
+        let mut log = std::fs::read(&path).unwrap();
+        while let Some(place) = log.windows(signature.len()).position(|it| it == signature) {
+            log[place + usize::from(id)] ^= 1;
+        }
+        std::fs::write(path, log).unwrap();
+    }
+    // On a slow machine its volume may have ended.
+    chain.each(chain.all(), "rm -rf v#/data/shares/000000");
+    chain.start(chain.all());
+    eventually("all stand before it", || chain.all().all(|id| chain.height(id) == Some(height - 1)));
+}
+
+/// A known issue.
+#[test]
+#[should_panic(expected = "the chain stays below the block")]
+fn a_block_that_is_damaged_in_another_place_in_each_log_is_pieced_together() {
+    let mut chain = Chain::launched(3);
+    let (receipt, height) = pay_and_follow(&chain, 2);
+    damage_every_log(&mut chain, &receipt, height);
+    std::thread::sleep(std::time::Duration::from_secs(5));
+    assert!(chain.height(0) >= Some(height), "the chain stays below the block");
+}
+
+#[test]
+fn a_block_that_is_damaged_in_every_log_is_restored_from_a_follower_and_the_chain_goes_on() {
+    let mut chain = Chain::launched(2);
+    let [first, follower] = [0, 2].map(|id| format!("127.0.0.1:{}", chain.port(id)));
+    let _follower = chain.folder.spawn(&format!("follow --api {follower} --sources {first}"), "follower.log");
+    let (receipt, height) = pay_and_follow(&chain, 2);
+    damage_every_log(&mut chain, &receipt, height);
+
+    chain.folder.ok(&Chain::on(1, &format!("restore --from {follower}")));
+    chain.goes_on();
+    let block: serde_json::Value =
+        serde_json::from_str(&chain.get(0, &format!("/v1/blocks/{height}"))).unwrap();
+    assert_eq!(block["transfers"][0], receipt["transfer"]);
+}
+
+#[test]
+fn restore_fails_if_it_has_left_out_any_of_the_heights_that_were_named() {
+    let mut chain = Chain::prepare_with(&[1], 1, "--replay-window 32");
+    chain.launch();
+    eventually("a volume has ended", || chain.height(0) > Some(8));
+    let restore = |heights: &str| {
+        Chain::on(0, &format!("restore --from 127.0.0.1:{} --heights {heights}", chain.port(0)))
+    };
+    assert_eq!(chain.folder.json(&restore("1-8"))["restored_blocks"], 8);
+    chain.folder.fails(&restore("1-1000000"), &["blocks are restored, but not those from height"]);
+}

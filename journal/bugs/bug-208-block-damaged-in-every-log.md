@@ -1,0 +1,16 @@
+# 208. The chain halted for good over a block that a follower had
+
+**Found** on `3bd97c64` by a model that tested storage, and wrote none of it.
+
+**How it showed.** One bit of a recent block flipped in each of five logs. All stayed below it, and `restore` exited with 1, with or without `--heights`.
+
+**Cause.** `restore` knew only complete volumes below the validator's tip.
+
+**The fix.** It first asks which final blocks damage has cut off, and hands those to the validator as the archive would. Each is checked against its certificates, and waits until the one before is executed. The peers then fetch them as usual.
+
+**Tests.** `a_block_that_is_damaged_in_every_log_is_restored_from_a_follower_and_the_chain_goes_on`, on real processes.
+
+**What it cost.** One request more on the operator's socket, so `restore` needs a validator of its own version.
+
+**Still open.** With no follower the chain stays halted, though each byte is sound in some log. That was not attempted. It takes serving bytes that fail their checksum, and choosing among the versions of each transfer by its signature.
+`a_block_that_is_damaged_in_another_place_in_each_log_is_pieced_together` is expected to fail.

@@ -1,0 +1,13 @@
+# 275. `restore --heights` exited with 0 though it had left blocks out
+
+**Found** on `3bd97c64` by a model that tested the operator's tools, and wrote none of them.
+
+**How it showed.** It restored 64 of 80 blocks, with status 0.
+
+**Cause.** Its loop ended at the first volume that was not complete, and it failed only if no block at all had come.
+
+**The fix.** It fails unless it has passed the last height that was named, and says from which height on blocks are left.
+
+**Tests.** `restore_fails_if_it_has_left_out_any_of_the_heights_that_were_named`.
+
+**What it cost.** A range that reaches past the chain's end now gives status 1, after all that could come has come.
