@@ -61,6 +61,26 @@ fn the_log_and_the_index_stop_growing() {
 }
 
 #[test]
+fn the_log_stops_growing_though_it_is_opened_again_after_every_checkpoint() {
+    let world = with_small_files(1500);
+    for height in (150..=1500).step_by(150) {
+        let mut store = world.open();
+        world.advance(&mut store, height);
+        store.log.drop_below(height - 100).unwrap();
+        store.log.checkpoint(store.ledger.snapshot());
+    }
+    assert!(!world.segment().exists(), "no file has been removed");
+    let last: usize =
+        world.files_in("log").last().unwrap().file_name().unwrap().to_str().unwrap().parse().unwrap();
+    assert!(world.files_in("log").len() < last * 2 / 3);
+    world.files_in("checkpoints")[1..].iter().try_for_each(fs::remove_file).unwrap();
+    let store = world.open();
+    assert_eq!(store.recovered.fence, Some(0));
+    world.check_ledger(&store);
+    check_from(&world, &store, 1400, 1500);
+}
+
+#[test]
 fn the_room_of_dropped_blocks_counts_as_returning_until_their_files_go() {
     let world = with_small_files(1500);
     let mut store = world.open();
