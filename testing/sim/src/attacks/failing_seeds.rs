@@ -5,7 +5,11 @@ use crate::plan::Plan;
 use crate::play;
 
 fn assert_passes(seed: u64) {
-    if let Err(Stop::Violation(check, detail)) = play(&Plan::draw(seed), false).0 {
+    assert_plan_passes(&Plan::draw(seed));
+}
+
+fn assert_plan_passes(plan: &Plan) {
+    if let Err(Stop::Violation(check, detail)) = play(plan, false).0 {
         panic!("{check}: {detail}");
     }
 }
@@ -19,11 +23,13 @@ fn state_is_within_its_bound_as_a_long_stretch_before_a_boundary_becomes_final()
 #[test]
 #[should_panic(expected = "live while slow")]
 fn timeouts_outgrow_delays_of_five_seconds_within_four_minutes() {
-    assert_passes(1_733_591);
+    assert_passes(1_736_321);
 }
 
 #[test]
 #[should_panic(expected = "honest leaders: slot 84 of 4 is skipped")]
 fn an_honest_leader_keeps_its_slots_in_the_first_window_after_a_needed_witness_passes_its_fence() {
-    assert_passes(750_945);
+    // About one timing in twelve shows it. These are microseconds.
+    let plan = Plan::draw(750_945);
+    assert_plan_passes(&Plan { diameter: plan.diameter + 24, ..plan });
 }
