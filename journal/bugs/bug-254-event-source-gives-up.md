@@ -1,0 +1,13 @@
+# 254. A browser's `EventSource` closed for good
+
+**Who found it.** A model that tested the product against outside programs, and wrote none of the code.
+
+**How it showed.** Its connection broke while a follower woke from a pause. It got 503, and never asked again.
+
+**The cause.** An `EventSource` asks again after a stream has ended, but never after a refusal.
+
+**The fix.** For a request for a watchlist's events, a refusal that will pass becomes an empty stream with status 200. A proxy's own refusal still closes it, and the guide says so.
+
+**The test.** `an_event_source_is_refused_only_for_a_reason_that_will_not_pass` fails without it.
+
+**The cost.** Such a client sees the reason only as a comment.

@@ -1,0 +1,15 @@
+# 269. A brief jump of the clocks in a stall misdated receipts
+
+**Who found it.** A model that tested the voting, and wrote none of the code.
+
+**How it showed.** After a stall of 25 s, all clocks were 30 s slow for one second. For two minutes, receipts were dated 30 s before their payments.
+
+**The cause.** A jump back was believed at once if it fitted the chain, and a stalled chain fits any jump as long as the stall. The return was a jump ahead, and was doubted.
+
+**The fix.** The clock keeps the last setting that the chain agreed with, at its first reading or while the chain moved. A large jump back is believed at once only from a setting that is ahead of that, and a return to it is always believed at once. Protocol 1 is unchanged.
+
+**The test.** `a_brief_jump_back_in_a_stall_misdates_nothing_afterwards` fails without it.
+
+**The cost.** A clock that has drifted over 10 s ahead, and is then set right, is believed only after two minutes.
+
+**Other ways, and wrong guesses.** By reading, machines that boot with the time of their last shutdown still agree with the stalled chain at their first reading, and doubt the true time for two minutes. A clock cannot tell that from a false jump ahead.

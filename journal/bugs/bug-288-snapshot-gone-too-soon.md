@@ -1,0 +1,13 @@
+# 288. `follow --from-snapshot` never started with a short replay window
+
+**Who found it.** Models that tested different parts, and wrote none of the code.
+
+**How it showed.** It began again for ever, if one source was silent, or if the ledger had five million accounts.
+
+**The cause.** A validator kept a snapshot for one replay window, which can be 2 s. The follower took an offer from before its 9.6 s wait for the silent source, and a large download took 7 s.
+
+**The fix.** Sources that have answered are asked again in each slot of that wait. The API holds on to a snapshot for two minutes from its first request, and the follower goes on for as long, while bundles keep coming.
+
+**The test.** `an_offer_does_not_go_stale_while_a_silent_source_has_its_chance` and `a_snapshot_that_is_being_fetched_outlasts_its_time_on_the_shelf_but_not_for_ever` fail without it.
+
+**The cost.** Up to two more snapshots in a validator's memory. Strangers can take both loans, and a follower then fares as before.
