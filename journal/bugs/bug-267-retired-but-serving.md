@@ -1,0 +1,16 @@
+# 267. A removed validator said `serving`, and gave old answers
+
+**Who found it.** A model that read the design, and one that tested changes of the committee. Neither wrote any of the code.
+
+**How it showed.** A validator was cut off and removed, and another change passed. After the heal it said `voting` and `serving` at height 9 of 291, gave old balances, and called an expired transfer pending. Any leaver also gave the last committee that it knew as the present one.
+
+**The cause.** `phase` and `serving` were brought up to date only by a tick, which a retired validator never runs. One that skips an epoch retires before its next. The routes of the committee had no guard.
+
+**The fix.** After every event, a retired validator reports that it neither votes nor serves, through the same function as a tick does. Clients who still wait there are told `undecided`. `/v1/validators` and `/v1/members` are `catching_up` at a node that has retired, that knows of an epoch beyond its next, or that is fetching the chain anew and knows of any later one.
+
+**The test.** `a_validator_that_skips_past_its_removal_neither_votes_nor_serves` fails without it. `blocks_of_an_earlier_committee_that_all_have_lost_are_restored_from_a_follower` now asks a leaver for the committee, before and after it loses its disk.
+
+**The cost.** `tidewater validators` must be pointed at another node than a retired one.
+
+**Other ways, and wrong guesses.** A guard for the retired alone was not enough: the second test showed that a leaver with an empty disk never retires, and named the founders. To refuse whenever a node does not serve would take the table from operators in a launch or a stall. So one that is behind on its own disk can still name the committee before, with its epoch.
+Retirement is still a flag beside `Life`, and not one of its states.
