@@ -11,3 +11,5 @@
 **The test.** `only_an_exact_heading_chooses_a_column` and `a_currency_outside_the_amounts_cell_is_not_passed_over` fail without it. Two older cases that took `Opening balance` and `Payment ref.` now require a refusal.
 
 **The cost.** Headings such as `Wallet address` must be renamed. Under a heading other than `currency`, only the chain's code and some forty common names are known as currencies.
+
+**Attacked.** Another model still had eleven doubtful tables paid, and three sound ones refused. A header that was written as a comment passed if its second heading was only like `amount`. `Payout currency`, a currency in a title and `250,- EUR` were missed, and the name Aud was taken for a currency. Those are mended, with three more tests. A bare `1250,50` is still two cells, as [bug 235](bug-235-decimal-comma.md) explains.

@@ -8,7 +8,7 @@ use tidewater_chain::Currency;
 use super::records::quoted;
 
 /// Codes that are also names or words, such as BOB and ALL, are left out.
-const COMMON_CURRENCIES: &str = "$ € £ ¥ ₹ US$ R$ KR EURO EUROS DOLLARS AED AUD BRL BTC CAD CHF CNY CZK DKK ETH EUR GBP HKD HUF \
+const COMMON_CURRENCIES: &str = "$ € £ ¥ ₹ US$ R$ kr Euro euro euros dollars AED AUD BRL BTC CAD CHF CNY CZK DKK ETH EUR GBP HKD HUF \
     IDR INR JPY KRW MXN NGN NOK NZD PLN SEK SGD USD USDC USDT ZAR";
 
 /// Without its currency, only digits will do. `1.000` and `1,000` each have two meanings, `12.00` is not in the smallest unit, and `1.23E+11` has
@@ -31,11 +31,16 @@ pub(super) fn parse_amount(cell: &str, currency: Option<Currency>) -> Result<Non
     })
 }
 
-/// Whether `text` is the name of the chain's currency, or of a common one.
+/// Whether `text` is the name of the chain's currency, or of a common one as it is usually written.
 pub(super) fn is_currency(text: &str, currency: Option<Currency>) -> bool {
-    let mut names = COMMON_CURRENCIES.split(' ').chain(currency.as_ref().map(Currency::code));
-    let text = text.trim();
-    (1..=8).contains(&text.len()) && names.any(|it| it.eq_ignore_ascii_case(text))
+    let is_ours = currency.is_some_and(|it| it.code().eq_ignore_ascii_case(text));
+    is_ours || (1..=8).contains(&text.len()) && COMMON_CURRENCIES.split(' ').any(|it| it == text)
+}
+
+/// The first word of `text` that is a currency.
+pub(super) fn currency_in(text: &str, currency: Option<Currency>) -> Option<&str> {
+    let words = text.split(|it: char| it.is_whitespace() || it.is_ascii_punctuation() && it != '$');
+    words.map(|it| it.trim_start_matches(char::is_numeric)).find(|it| is_currency(it, currency))
 }
 
 /// Whether two cells may be a number that was typed with commas: `1,000`, `1000,000`, `1,00,000`, `12,50` or `1200,5 EUR`.
@@ -49,8 +54,8 @@ pub(super) fn may_be_one_number(first: &str, second: &str, currency: Option<Curr
         3 => !rest.trim_start_matches(['-', '/', '_']).starts_with(char::is_alphanumeric),
         _ => false,
     };
-    let is_sum = second.trim_start().starts_with(is_digit)
-        && is_currency(second.trim_start_matches(|it| is_digit(it) || " .".contains(it)), currency);
+    let is_sum = second.trim_start().starts_with(|it| is_digit(it) || it == '-')
+        && currency_in(second, currency).is_some();
     first.trim_end().ends_with(is_digit)
         && (is_sum || is_group && (first.trim().len() <= 3 || second.starts_with('0')))
 }

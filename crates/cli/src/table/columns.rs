@@ -6,7 +6,7 @@ use anyhow::{Context, Result, bail, ensure};
 use csv::StringRecord;
 use tidewater_chain::{Address, Currency, Reference};
 
-use super::amount::{is_currency, may_be_one_number, parse_amount};
+use super::amount::{currency_in, is_currency, may_be_one_number, parse_amount};
 use super::header::Header;
 use super::records::{Record, check_comment, check_quotes, filled, is_comment, mentions_address, quoted};
 use super::reference::read_reference;
@@ -40,6 +40,7 @@ impl Kind {
     }
 }
 
+#[derive(Default)]
 pub(super) struct Columns {
     address: usize,
     amount: usize,
@@ -47,6 +48,8 @@ pub(super) struct Columns {
     /// A payout's results have this, and their unpaid rows may be paid anew.
     outcomes: Vec<usize>,
     currencies: Vec<usize>,
+    /// The rows above the header.
+    titles: String,
     /// No column from here on has a name.
     named: usize,
     pub(super) header: Option<Header>,
@@ -55,17 +58,20 @@ pub(super) struct Columns {
 impl Columns {
     /// Goes by a header that comes before the first address. Without one, a row is an address and an amount.
     pub(super) fn find<'a>(records: impl Iterator<Item = Record<'a>>, kind: Kind) -> Result<Self> {
-        let (names, mut doubtful) = (kind.amount_names(), None);
-        let above = records.take_while(|it| is_comment(&it.cells) || !mentions_address(it.text));
-        for header in above.map(|it| Header { line: it.line, cells: it.cells }) {
-            let amounts = header.named(names);
-            if header.named(&["address"]).is_empty() || filled(&header.cells) == 1 {
-                continue;
-            } else if is_comment(&header.cells) {
-                let amounts = if amounts.is_empty() { header.similar(names) } else { amounts };
-                doubtful = doubtful.or((amounts != [1]).then_some(header.line));
+        let (names, mut doubtful, mut titles) = (kind.amount_names(), None, String::new());
+        for Record { line, cells, text } in
+            records.take_while(|it| is_comment(&it.cells) || !mentions_address(it.text))
+        {
+            let (header, width) = (Header { line, cells: cells.clone() }, filled(&cells));
+            let places = [&["address"], names, &REFERENCE].map(|it| header.named(it));
+            if is_comment(&cells) {
+                let is_header = width > 1 && places[..2].iter().any(|it| !it.is_empty());
+                let is_as_usual = width <= 3 && (0..width).all(|at| places[at] == [at]);
+                doubtful = doubtful.or((is_header && !is_as_usual).then_some(line));
             } else if let (Some(address), Some(amount)) = (header.only(&["address"])?, header.only(names)?) {
-                return Self::under(header, address, amount, kind);
+                return Ok(Self { titles, ..Self::under(header, address, amount, kind)? });
+            } else {
+                titles += text;
             }
         }
         if let Some(line) = doubtful {
@@ -73,15 +79,7 @@ impl Columns {
         }
         let reference = (kind == Kind::Payments).then_some(2);
         let named = 2 + usize::from(reference.is_some());
-        Ok(Self {
-            address: 0,
-            amount: 1,
-            reference,
-            outcomes: vec![],
-            currencies: vec![],
-            named,
-            header: None,
-        })
+        Ok(Self { amount: 1, reference, named, ..Self::default() })
     }
 
     fn under(header: Header, address: usize, amount: usize, kind: Kind) -> Result<Self> {
@@ -97,9 +95,17 @@ impl Columns {
                 );
             }
         }
-        let (currencies, named) =
-            (header.named(&["currency", "currency code", "currency_code", "ccy"]), filled(&header.cells));
-        Ok(Self { address, amount, reference, outcomes, currencies, named, header: Some(header) })
+        let (currencies, named) = (header.similar(&["currency", "ccy"]), filled(&header.cells));
+        Ok(Self {
+            address,
+            amount,
+            reference,
+            outcomes,
+            currencies,
+            named,
+            header: Some(header),
+            ..Self::default()
+        })
     }
 
     /// Tells which columns count, unless all do.
@@ -151,8 +157,10 @@ impl Columns {
             );
         }
         let mut reference = self.reference.map(whole).filter(|it| !it.trim().is_empty());
+        // Only the address shows that a cell is in its place.
+        let is_beside_address = self.amount.abs_diff(self.address) == 1;
         match amount.split_once('#') {
-            Some((number, _comment)) if !number.is_empty() => {
+            Some((number, _comment)) if !number.is_empty() && (is_beside_address || cells.len() <= width) => {
                 // Without a header, the comment runs to the end of the line.
                 (amount, reference) = (number.trim_end(), reference.filter(|_| self.header.is_some()));
             }
@@ -162,9 +170,8 @@ impl Columns {
                 self.named
             ),
         }
-        // Only the address shows that a cell is in its place.
         ensure!(
-            cells.len() >= self.named || self.amount.abs_diff(self.address) == 1,
+            cells.len() >= self.named || is_beside_address,
             "there are fewer than the header's {} cells, so the amount may be in another column; fill in the rest",
             self.named
         );
@@ -187,17 +194,20 @@ impl Columns {
     /// A bare `1200` beside `USD` may be dollars or cents.
     fn check_currency(&self, cells: &StringRecord, is_bare: bool, currency: Option<Currency>) -> Result<()> {
         let named_reference = self.reference.filter(|_| self.header.is_some());
-        for (at, cell) in cells.iter().map(str::trim).enumerate().filter(|(_, it)| !it.is_empty()) {
-            if !(self.currencies.contains(&at)
-                || is_bare && Some(at) != named_reference && is_currency(cell, currency))
-            {
-                continue;
+        let is_doubtful = is_bare && currency.is_some();
+        let cells = cells.iter().map(str::trim).enumerate().filter(|&(at, cell)| {
+            match self.currencies.contains(&at) {
+                true => !cell.is_empty(),
+                false => is_doubtful && Some(at) != named_reference && is_currency(cell, currency),
             }
+        });
+        let above = currency_in(&self.titles, currency).filter(|_| is_doubtful);
+        for cell in cells.map(|(_, cell)| cell).chain(above) {
             match currency {
                 Some(ours) if cell.eq_ignore_ascii_case(ours.code()) => ensure!(
                     !is_bare || ours.decimals() == 0,
                     "beside {}, the amount may be whole {} or the smallest unit; write a sum such as \"{}\" in its cell, or remove \
-                     that column if it is the smallest unit",
+                     that word if it is the smallest unit",
                     quoted(cell),
                     ours.code(),
                     ours.format(1250)

@@ -162,7 +162,7 @@ fn only_an_exact_heading_chooses_a_column() {
     assert_refused("wallet,refund address,amount\n@,@,5", "must name the columns");
     assert_refused("# address,reference,amount\n@,20270108,5", "line 1: this may be a header");
     assert!(read("Address,Opening balance\n@1,5").is_err());
-    assert_pays("# address, amount in cents\n@,5,a", 5, "a");
+    assert_pays("# address, amount\n@,5,a", 5, "a");
     assert_pays("Email address,Address,Tax amount,Amount,balance\nb,@,900,4500,7", 4500, "");
     assert_pays("address,amount,our ref,reference\n@,5,a,b", 5, "b");
 }
@@ -221,4 +221,30 @@ fn a_row_that_is_appended_to_a_comment_is_refused() {
         assert!(error.contains("line 1: a row may have run into a comment"), "{text:?}: {error}");
     }
     assert_eq!(read("@1,5 # was @2\n# @2,7").unwrap().len(), 1);
+}
+
+#[test]
+fn a_header_that_is_written_as_a_comment_is_refused_unless_it_changes_nothing() {
+    for header in
+        ["address,amount (EUR)", "address,tax amount,net", "address,amount,outcome", "wallet,staff,amount"]
+    {
+        assert_refused(&format!("# {header}\n@,3000,1200"), "line 1: this may be a header");
+    }
+}
+
+#[test]
+fn other_doubts_of_an_amount_are_refused() {
+    for sum in ["250,- EUR", "250,50 EUR net", "250,50 EUR."] {
+        assert_refused(&format!("@,{sum}"), "may be one amount");
+    }
+    assert_refused("address,amount,Payout currency\n@,1200,PHP", "this chain's is EUR");
+    assert_refused("address,amount,currencyCode\n@,12.00 EUR,TRY", "this chain's is EUR");
+    assert_refused("All amounts in EUR\naddress,amount\n@,1200", "may be whole EUR");
+    assert_refused("address,name,unit,amount\n@,Smith, J,12 #4,2500", "more than 4 cells");
+}
+
+#[test]
+fn a_name_or_a_country_is_no_currency() {
+    assert_pays("name,address,amount,country\nAud,@,1200,KR", 1200, "");
+    assert_eq!(read("address,amount,team\n@1,5,CAD").unwrap().len(), 1);
 }
