@@ -5,7 +5,8 @@ use std::sync::Arc;
 
 use parking_lot::Mutex;
 use tidewater_chain::{
-    Block, Body, Evidence, Finality, FinalityProof, Header, Height, Register, Slot, Transfer, TransferId,
+    Block, BlockId, Body, Evidence, Finality, FinalityProof, Header, Height, Register, Slot, Transfer,
+    TransferId,
 };
 
 use crate::error::{Error, Result};
@@ -220,6 +221,11 @@ impl Archive {
             id,
             |height, indexes| if height <= tip { self.index_of(id, height, indexes) } else { Ok(None) },
         )
+    }
+
+    /// The next few damaged blocks that keep [`Self::locate`] from answering. They should be fetched again before anyone asks.
+    pub fn damaged_blocks(&self) -> Vec<BlockId> {
+        self.ids.stuck_on()
     }
 
     /// Which of these `indexes` in a block holds the transfer, if any.

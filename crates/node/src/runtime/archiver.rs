@@ -1,16 +1,18 @@
 //! The thread that owns the archivist. It shares nothing with the core but the send queue, where it goes last.
 
 use std::collections::BTreeMap;
-use std::time::Instant;
+use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result};
 use tidewater_archive::{self as archive, Answer, Archivist, Outlook, Output, Question, Stock};
 use tidewater_chain::{BlockId, Priority, Recipients, ValidatorId};
 use tidewater_ledger::FairQueue;
+use tidewater_server::Backend;
 use tidewater_store::Room;
 use tidewater_validator::{Event, Message, Time};
 use tokio::sync::oneshot;
 
+use super::Handle;
 use super::disk::Task;
 use super::holdings::Holdings;
 use super::mailbox::Mailbox;
@@ -107,6 +109,7 @@ impl Archiver {
         let started = Instant::now();
         let mut worker =
             Worker { archivist, disk, wrap, replies: BTreeMap::new(), tickets: 0, out: Vec::new() };
+        let mut index_damage = IndexDamage { look_at: started, pause: IndexDamage::LONGEST_PAUSE };
         loop {
             let (mut messages, mut questions, mut damaged, mut errand) = (Vec::new(), Vec::new(), None, None);
             let take = |queues: &mut Queues| {
@@ -115,9 +118,11 @@ impl Archiver {
                 (damaged, errand) = (queues.damaged.take(), queues.errand.take());
                 !messages.is_empty() || !questions.is_empty() || damaged.is_some() || errand.is_some()
             };
-            if !self.queues.take_until(started + worker.archivist.deadline().since_start(), take) {
+            let deadline = index_damage.look_at.min(started + worker.archivist.deadline().since_start());
+            if !self.queues.take_until(deadline, take) {
                 return Ok(());
             }
+            index_damage.mend(worker.disk.node);
             let now = || Time::ZERO + started.elapsed();
             for (from, message) in &messages {
                 worker.archivist.on_message(now(), &mut worker.disk, (*from, message), &mut worker.out);
@@ -139,6 +144,30 @@ impl Archiver {
 
     pub(super) fn close(&self) {
         self.queues.close();
+    }
+}
+
+/// Has the damaged blocks mended that the id index waits for, before any client is refused for them.
+struct IndexDamage {
+    look_at: Instant,
+    pause: Duration,
+}
+
+impl IndexDamage {
+    /// Where rows are lost too, a block is named only once its child has been mended.
+    const SHORTEST_PAUSE: Duration = Duration::from_millis(5);
+    const LONGEST_PAUSE: Duration = Duration::from_millis(500);
+
+    fn mend(&mut self, node: &Handle) {
+        if Instant::now() < self.look_at {
+            return;
+        }
+        let blocks = node.archive.damaged_blocks();
+        self.pause =
+            if blocks.is_empty() { Self::LONGEST_PAUSE.min(2 * self.pause) } else { Self::SHORTEST_PAUSE };
+        self.look_at = Instant::now() + self.pause;
+        // The archivist takes only the last, and the index waits for the first.
+        blocks.into_iter().rev().for_each(|block| node.mend(block));
     }
 }
 

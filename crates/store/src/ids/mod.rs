@@ -74,8 +74,8 @@ struct Tiers {
     recent_from: Height,
     /// Every block from `recent_from` up.
     recent: Vec<Arc<BlockKeys>>,
-    /// A damaged block that keeps a gap from being filled.
-    stuck_on: Option<BlockId>,
+    /// The next few damaged blocks that keep a gap from being filled.
+    stuck_on: Vec<BlockId>,
 }
 
 impl Tiers {
@@ -124,7 +124,7 @@ impl IdIndex {
                 remove(&name.path(&dir))?;
             }
         }
-        let tiers = Tiers { first, runs, recent_from: tip + 1, recent: Vec::new(), stuck_on: None };
+        let tiers = Tiers { first, runs, recent_from: tip + 1, recent: Vec::new(), stuck_on: Vec::new() };
         let tiers = Mutex::new(Arc::new(tiers));
         let index =
             Self { dir, reader, run_weight, tiers, tasks: Mutex::default(), closing: Closing::default() };
@@ -185,7 +185,7 @@ impl IdIndex {
 
     /// Stops covering the blocks below `first`. Their keys go in the background.
     pub(crate) fn drop_below(&self, first: Height) {
-        self.change(|tiers| (tiers.first, tiers.stuck_on) = (first, None));
+        self.change(|tiers| (tiers.first, tiers.stuck_on) = (first, Vec::new()));
     }
 
     /// Starts afresh, with the block at `first` as the next.
@@ -215,7 +215,9 @@ impl IdIndex {
             }
         }
         match tiers.gaps().next() {
-            Some(_) => Err(tiers.stuck_on.map_or(Error::Reindexing, |block| Error::Damaged { block })),
+            Some(_) => {
+                Err(tiers.stuck_on.first().map_or(Error::Reindexing, |&block| Error::Damaged { block }))
+            }
             None if tiers.first > 1 => Err(Error::Pruned { first: tiers.first }),
             None => Ok(None),
         }
@@ -233,9 +235,13 @@ impl IdIndex {
         read
     }
 
+    pub(crate) fn stuck_on(&self) -> Vec<BlockId> {
+        self.view().stuck_on.clone()
+    }
+
     /// A damaged block may have been mended.
     pub(crate) fn retry(&self) {
-        self.change(|tiers| tiers.stuck_on = None);
+        self.change(|tiers| tiers.stuck_on.clear());
     }
 
     /// Starts whatever background work is due, and reports any that failed.

@@ -19,6 +19,8 @@ const MAX_RUNS: usize = 48;
 
 /// After so many keys, a merge gives way to one of the runs that have come since.
 const MERGE_STEP: u64 = 1 << 16;
+/// So many damaged blocks are named at a time.
+const MENDED_AT_ONCE: usize = 8;
 
 pub(super) enum Chore {
     Fill(Span),
@@ -38,7 +40,7 @@ impl Tiers {
             }
         }
         match self.gaps().last() {
-            Some(gap) if self.stuck_on.is_none() => Some(Chore::Fill(gap)),
+            Some(gap) if self.stuck_on.is_empty() => Some(Chore::Fill(gap)),
             _ => self.cheapest_merge(0).map(|runs| Chore::Merge(runs.to_vec())),
         }
     }
@@ -116,7 +118,8 @@ impl IdIndex {
         Ok(())
     }
 
-    /// Indexes one run's worth from the top of `gap`, or as far as a damaged block.
+    /// Indexes one run's worth from the top of `gap`, or as far as a damaged block. Damage comes in stretches, so it then looks
+    /// a little further for more.
     fn fill(&self, gap: Span) -> Result<()> {
         let (mut blocks, mut weight) = (Vec::new(), 0);
         for height in (gap.first..=gap.last).rev() {
@@ -126,7 +129,14 @@ impl IdIndex {
                     blocks.push(keys);
                 }
                 Err(Error::Damaged { block }) => {
-                    self.change(|tiers| tiers.stuck_on = Some(block));
+                    let mut damaged = vec![block];
+                    for height in (gap.first..height).rev().take(MENDED_AT_ONCE - 1) {
+                        if let Err(Error::Damaged { block }) = self.reader.transfers(height) {
+                            damaged.push(block);
+                        }
+                    }
+                    damaged.dedup();
+                    self.change(|tiers| tiers.stuck_on = damaged);
                     break;
                 }
                 Err(error) => return Err(error),

@@ -80,3 +80,18 @@ fn a_rebuilding_that_meets_a_damaged_block_asks_for_it() {
     append(&mut store, &world.copy_of(7));
     world.check(&store, 300);
 }
+
+#[test]
+fn a_rebuilding_names_a_stretch_of_damaged_blocks_several_at_a_time_though_nobody_searches() {
+    let world = World::new(300, 1);
+    world.checkpoint_at(300);
+    (5..25).for_each(|height| flip(&world.segment(), world.place_of(height)));
+    fs::remove_dir_all(world.path("ids")).unwrap();
+    let mut store = world.open();
+    for heights in [17..25, 9..17, 5..9] {
+        let blocks = Vec::from_iter(heights.clone().rev().map(|height| world.block(height).id()));
+        crate::world::eventually(|| store.log.flush().is_ok() && store.archive.damaged_blocks() == blocks);
+        append(&mut store, &Vec::from_iter(heights.flat_map(|height| world.copy_of(height))));
+    }
+    world.check(&store, 300);
+}
