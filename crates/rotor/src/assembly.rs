@@ -98,6 +98,11 @@ pub struct Assembler {
 }
 
 impl Assembler {
+    /// The most that it holds for one slot.
+    pub fn slot_bytes(&self) -> usize {
+        self.slot_bytes
+    }
+
     /// An assembler that forwards at most `relay_allowance` pieces a slot, of blocks up to `block_limit`. No slot is live yet.
     pub fn new(relay_allowance: usize, block_limit: usize) -> Self {
         reed_solomon::prepare();

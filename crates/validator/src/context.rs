@@ -66,7 +66,12 @@ impl Context {
 
     /// What the queues of transfers are measured in. A chain with small blocks still takes a burst.
     pub(crate) fn full_block(&self) -> usize {
-        self.block_limit().max(tidewater_chain::DEFAULT_BLOCK_LIMIT)
+        self.full_block_at(self.tip_slot)
+    }
+
+    /// The same in the epoch of `slot`.
+    pub(crate) fn full_block_at(&self, slot: Slot) -> usize {
+        self.chain.block_limit(slot).max(tidewater_chain::DEFAULT_BLOCK_LIMIT)
     }
 
     /// How many slots come after the last final block's, up to and including `slot`.

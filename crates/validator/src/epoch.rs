@@ -41,7 +41,7 @@ impl Epoch {
         Self {
             consensus: Consensus::new(cx, votor, draws.spread, log),
             witnesses: Witnesses::new(cx, committee.clone(), first_slot, log),
-            leader: Leader::new(cx, committee, draws.intake_seed, log),
+            leader: Leader::new(cx, committee, first_slot, draws.intake_seed, log),
         }
     }
 }

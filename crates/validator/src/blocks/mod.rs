@@ -73,7 +73,7 @@ impl Blocks {
         logged: Vec<Arc<Block>>,
     ) -> Self {
         Self {
-            receiver: Receiver::new(cx, committee, relays),
+            receiver: Receiver::new(cx, committee, relays, cx.block_limit()),
             executor: Executor::new(cx, ledger, logged),
             resolver: Resolver::new(cx),
             previous: None,
@@ -87,7 +87,7 @@ impl Blocks {
         committee: &Committee,
         (boundary, first_slot): (Slot, Slot),
     ) {
-        let receiver = Receiver::new(cx, committee, &cx.relays(committee));
+        let receiver = Receiver::new(cx, committee, &cx.relays(committee), cx.chain.block_limit(first_slot));
         self.previous = Some((boundary, std::mem::replace(&mut self.receiver, receiver)));
         self.executor.repeat_executed(first_slot);
     }

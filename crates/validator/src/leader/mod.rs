@@ -52,11 +52,17 @@ pub(crate) struct Leader {
 /// Taking transfers in.
 impl Leader {
     /// Without the record of which windows we had begun, any that the log has claimed may have been.
-    pub(crate) fn new(cx: &Context, committee: &Committee, seed: u64, log: &Recovered) -> Self {
+    pub(crate) fn new(
+        cx: &Context,
+        committee: &Committee,
+        first_slot: Slot,
+        seed: u64,
+        log: &Recovered,
+    ) -> Self {
         Self {
             intake: Intake::new(
                 cx.chain.epochs().map(|it| it.committee.size()).fold(committee.size(), usize::max),
-                cx.full_block(),
+                cx.full_block_at(first_slot),
                 seed,
             ),
             throughput: Throughput::default(),

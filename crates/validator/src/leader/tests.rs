@@ -18,7 +18,7 @@ impl First {
         let test = TestChain::new(&[1; 5]);
         let me = test.chain.leader(1);
         let bench = Bench::of(test, me);
-        let ours = Leader::new(&bench.cx, &bench.committee, 0, &Recovered { led, ..Recovered::default() });
+        let ours = Leader::new(&bench.cx, &bench.committee, 1, 0, &Recovered { led, ..Recovered::default() });
         Self(bench, ours)
     }
 
@@ -80,7 +80,7 @@ fn only_a_slow_disk_has_us_claim_beyond_the_next_window() {
         let far = (3..).find(|&it| leads(it) != leads(it - 1) && leads(it) != leads(it - 2)).unwrap();
         let me = leads(far);
         let mut bench = Bench::of(test, me);
-        let mut ours = Leader::new(&bench.cx, &bench.committee, 0, &Recovered::default());
+        let mut ours = Leader::new(&bench.cx, &bench.committee, 1, 0, &Recovered::default());
         (1..Window(far - 2).first()).for_each(|slot| bench.certify(Claim::Skip(slot)));
         bench.cx.effects.cast(bench.cx.signer.sign_vote(Vote::Skip(1)));
         bench.cx.effects.begin(bench.cx.now + Duration::from_millis(sync_ms));
@@ -98,7 +98,7 @@ fn a_quick_disk_has_us_claim_the_next_window_only_when_the_present_one_is_half_o
         let next = (2..).find(|&it| leads(it) != leads(it - 1)).unwrap();
         let (me, begins) = (leads(next), Window(next - 1).first());
         let mut bench = Bench::of(test, me);
-        let mut ours = Leader::new(&bench.cx, &bench.committee, 0, &Recovered::default());
+        let mut ours = Leader::new(&bench.cx, &bench.committee, 1, 0, &Recovered::default());
         (1..begins).for_each(|slot| bench.certify(Claim::Skip(slot)));
         bench.cx.effects.cast(bench.cx.signer.sign_vote(Vote::Skip(1)));
         bench.cx.effects.begin(bench.cx.now + Duration::from_millis(sync_ms));
@@ -204,7 +204,7 @@ fn what_we_have_taken_for_a_window_is_kept_when_absent_leaders_before_it_return(
     let far = (4..).find(|&it| (1..=3).all(|back| leads(it) != leads(it - back))).unwrap();
     let (me, absent) = (leads(far), leads(far - 1));
     let mut bench = Bench::of(test, me);
-    let mut ours = Leader::new(&bench.cx, &bench.committee, 0, &Recovered::default());
+    let mut ours = Leader::new(&bench.cx, &bench.committee, 1, 0, &Recovered::default());
     (1..Window(far - 3).first()).for_each(|slot| bench.certify(Claim::Skip(slot)));
     let mut hear_all_but = |bench: &mut Bench, silent: Option<ValidatorId>| {
         for _ in 0..100 {
@@ -226,7 +226,7 @@ fn nothing_is_taken_for_a_window_that_we_have_given_up() {
     let ours = (1..).find(|&it| (1..=2).all(|ahead| leads(it) != leads(it + ahead))).unwrap();
     let me = leads(ours);
     let mut bench = Bench::of(test, me);
-    let mut leader = Leader::new(&bench.cx, &bench.committee, 0, &Recovered::default());
+    let mut leader = Leader::new(&bench.cx, &bench.committee, 1, 0, &Recovered::default());
     let expected = [1..Window(ours).first(), Window(ours).last()..Window(ours).last() + 1].map(|skipped| {
         skipped.for_each(|slot| bench.certify(Claim::Skip(slot)));
         leader.expect_transfers(&bench.cx, view!(bench));

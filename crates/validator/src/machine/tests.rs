@@ -24,11 +24,16 @@ struct Cluster {
 impl Cluster {
     /// Each has the boundary block before `epoch` as its last final block, and knows no more of the end than that.
     fn at_epoch(epoch: u64) -> Self {
+        Self::after(epoch, &[])
+    }
+
+    /// The same, and each change has made these `settings` too.
+    fn after(epoch: u64, settings: &[Change]) -> Self {
         let mut test = TestChain::new(&[1; 5]);
         let mut genesis = test.chain.genesis().clone();
         genesis.parameters.replay_window = 4;
         test.chain = Arc::new(Chain::reopen(genesis).unwrap());
-        (0..epoch).for_each(|_| _ = test.change(vec![Change::Set(Parameter::Protocol(2))]));
+        (0..epoch).for_each(|_| _ = test.change([&[Change::Set(Parameter::Protocol(2))], settings].concat()));
         let (chain, mut parent) = (&test.chain, Header::GENESIS);
         let blocks = Vec::from_iter((1..chain.latest_epoch().first_height).map(|height| {
             let slot = chain.epoch_at_height(height).first_slot() + height;
@@ -165,4 +170,13 @@ fn a_peer_that_has_just_started_is_told_of_a_change_that_is_yet_to_take_effect()
     assert!(!is_told());
     cluster.test.change(vec![Change::Set(Parameter::Protocol(2))]);
     assert!(is_told());
+}
+
+#[test]
+fn a_raised_block_limit_sizes_the_receiver_that_is_built_at_the_boundary() {
+    let limit = 4 * tidewater_chain::DEFAULT_BLOCK_LIMIT;
+    let mut cluster = Cluster::after(1, &[Change::Set(Parameter::BlockTransfers(limit as u32))]);
+    cluster.first_blocks();
+    let room = cluster.validators[0].blocks.receiver.assembler().slot_bytes();
+    assert!(room > limit * tidewater_chain::TRANSFER_BYTES, "a full block does not fit {room} bytes");
 }
