@@ -1,9 +1,10 @@
-//! Carries the epochs that the machine learns of to the links, the pace and the log.
+//! Carries the epochs that the machine learns of to the links, the inbox, the pace and the log.
 
 use std::sync::Arc;
 use std::sync::mpsc::Sender;
 
 use tidewater_chain::{Committee, EpochNumber};
+use tidewater_net::Versions;
 use tidewater_validator::Validator;
 
 use super::handle::Handle;
@@ -23,6 +24,10 @@ impl EpochWatch {
 
     pub(super) fn look(&mut self, node: &Handle, validator: &Validator) {
         let latest = node.chain.latest_epoch();
+        if latest.number > 0 && node.chain.epoch_at_height(0).parameters.protocol == 1 {
+            let may_be_old = |&peer: &_| node.network.version(peer) < Some(Versions::WITH_EPOCHS);
+            node.inbox.ignore_bans_of(self.roster.ids().filter(may_be_old).collect());
+        }
         if latest.number > self.latest {
             tracing::info!(
                 epoch = latest.number,
