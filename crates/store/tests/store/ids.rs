@@ -95,3 +95,19 @@ fn a_rebuilding_names_a_stretch_of_damaged_blocks_several_at_a_time_though_nobod
     }
     world.check(&store, 300);
 }
+
+/// A known issue.
+#[test]
+#[should_panic(expected = "each block waits for its child")]
+fn a_stretch_that_has_lost_its_rows_too_is_named_several_blocks_at_a_time() {
+    let world = World::new(300, 1);
+    world.checkpoint_at(300);
+    let mut log = fs::read(world.segment()).unwrap();
+    log[world.place_of(5)..world.place_of(25)].fill(0);
+    fs::write(world.segment(), log).unwrap();
+    fs::remove_dir_all(world.path("ids")).unwrap();
+    fs::remove_file(world.path("heights")).unwrap();
+    let mut store = world.open();
+    crate::world::eventually(|| store.log.flush().is_ok() && !store.archive.damaged_blocks().is_empty());
+    assert!(store.archive.damaged_blocks().len() >= 8, "each block waits for its child");
+}
