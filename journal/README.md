@@ -220,6 +220,7 @@ A page called *attacked* tells of an attempt to break a design, and is listed af
 - [What a JavaScript caller can pass](typescript-arguments.md): a rounded amount, and its siblings
 - [The TypeScript client's statements, and its till's wait](typescript-connections.md): polling, to spare a browser's six connections
 - [Paying a file exactly once](bulk-payout.md): a journal of whole files, and proofs of expiry in bulk
+- [A payout's identity](payout-identity.md): why `pay` takes an id, how it marks its signatures, and what that costs
 - [The Python client](python.md): a binding, in a crate that is empty by default
 - [Watching many addresses, and finding one payment](watching.md): sets named by their hash, and dates that leap back
 - [Checking a receipt among 1,200](checking-receipts.md): what is remembered, JavaScript's square roots, and a till that is short of processor
@@ -414,3 +415,82 @@ The first 47 are numbered by their harm, worst first. Those that are still open 
 - [142. A crowd can hold up those who follow blocks](bugs/bug-142-pass-in-the-crowd.md): a pass goes to one who waits for the thread; ended by lanes
 - [144. The proxy's test did not wait for its validator to stop](bugs/bug-144-proxy-test-race.md): a race in the test, which broke D51 once
 - [145. The lab hung when no stream had announced a boundary block](bugs/bug-145-hidden-boundary.md): no block was lost; and two false alarms of the check
+- [201. Restored validators forgot a final change, and forked the chain](bugs/bug-201-forgotten-change.md)
+- [202. Every whole copy was dropped on the word of rotted shares](bugs/bug-202-dropped-on-rotted-shares.md)
+- [203. After a leap, the last whole copy was dropped though shares were too few](bugs/bug-203-last-copy-dropped-after-a-leap.md)
+- [204. Nobody served the last copy of a block if a leap had cut its volume](bugs/bug-204-last-copy-in-part-of-a-volume.md)
+- [205. A sleeper gave up its sound log at the next boundary](bugs/bug-205-sleeper-loses-its-log.md)
+- [206. A page that was unreadable for 15 s cost a validator its log](bugs/bug-206-failed-read-and-a-leap.md)
+- [207. A reboot just before a boundary cost a validator its log](bugs/bug-207-fence-beyond-the-boundary.md)
+- [208. The chain halted for good over a block that a follower had](bugs/bug-208-block-damaged-in-every-log.md)
+- [209. Validators of 0.1.0 passed `enact`, and then stopped all payments](bugs/bug-209-old-validators-stop-payments.md)
+- [210. All members aborted together as they dropped the leaver with the highest index](bugs/bug-210-abort-when-a-leaver-is-dropped.md)
+- [211. A backup that spanned a change could not start](bugs/bug-211-backup-across-a-change.md)
+- [212. A validator that was restarted now and then never freed the room of dropped blocks](bugs/bug-212-restarts-keep-dropped-blocks.md)
+- [213. A validator that stopped at a boundary, and knew three later epochs, aborted at every start](bugs/bug-213-abort-at-every-start.md)
+- [214. A raised block limit did not reach the receivers](bugs/bug-214-raised-limit-and-the-receiver.md)
+- [215. One damaged stretch of the log caused hundreds of refusals](bugs/bug-215-refusals-after-damage.md)
+- [216. One lost volume hid the slots of sound ones](bugs/bug-216-lost-volume-hides-slots.md)
+- [217. After a restart of all, old blocks were sought among keys that were long gone](bugs/bug-217-blocks-sought-among-the-departed.md)
+- [222. One that restarted as an epoch began voted before it had caught up](bugs/bug-222-votes-before-the-boundary-block.md)
+- [229. The error of a final change that could not be applied was dropped](bugs/bug-229-swallowed-error-at-a-change.md)
+- [230. A payout whose journal was lost paid everything again](bugs/bug-230-lost-journal-pays-again.md)
+- [231. Last month's journal called this month's payout paid](bugs/bug-231-last-months-journal.md)
+- [232. Two payouts both said `paid` for one transfer](bugs/bug-232-shared-transfer.md)
+- [233. A liar had a paid line called `unpaid`](bugs/bug-233-unpaid-on-a-liars-word.md)
+- [234. A stray quotation mark took a row out of a payout or a watch](bugs/bug-234-stray-quote.md)
+- [235. `250,50 EUR` paid 2.50](bugs/bug-235-decimal-comma.md)
+- [236. A column that was not the amount was paid](bugs/bug-236-guessed-columns.md)
+- [237. References were dropped, or paid as a spreadsheet had ruined them](bugs/bug-237-lost-references.md)
+- [238. After a failed sync, `paid` rows led to other rows' receipts](bugs/bug-238-overwritten-receipts.md)
+- [239. `watch` saved its cursor beyond lines whose sync had failed](bugs/bug-239-cursor-past-a-failed-sync.md)
+- [240. A cursor that was a link was replaced](bugs/bug-240-cursor-behind-a-link.md)
+- [241. A payment was joined to a torn line](bugs/bug-241-torn-line.md)
+- [242. A webhook's bad port became port 80](bugs/bug-242-webhook-port.md)
+- [243. A row without an address replaced a list's header](bugs/bug-243-lost-header.md)
+- [244. `statement --until` named a height beyond what it showed](bugs/bug-244-until-named-the-tip.md)
+- [245. A payout that could not be paid passed its checks](bugs/bug-245-payout-passes-its-checks.md)
+- [246. A statement from just after a block's last transfer was refused for good](bugs/bug-246-statement-after-a-blocks-last.md)
+- [247. A webhook's 200 did not count unless its body ended](bugs/bug-247-webhook-body.md)
+- [248. Behind a balancer of three, `watch` gave nothing](bugs/bug-248-watch-in-step.md)
+- [249. `watch` stayed with a follower at which it never caught up](bugs/bug-249-watch-at-a-laggard.md)
+- [250. One `statements` from a later height stopped the others](bugs/bug-250-crowd-held-up.md)
+- [251. A payout's search saved no progress](bugs/bug-251-search-saves-nothing.md)
+- [252. After 50 restarts of a follower, `statement --since` timed out](bugs/bug-252-since-after-restarts.md)
+- [253. Through the shipped proxy, a busy account got no statement](bugs/bug-253-statement-through-the-proxy.md)
+- [254. A browser's `EventSource` closed for good](bugs/bug-254-event-source-gives-up.md)
+- [255. A payout with UUIDs as references was refused](bugs/bug-255-uuid-references.md)
+- [256. A transfer that was sent again got 202, and was thrown away](bugs/bug-256-accepted-again-and-dropped.md)
+- [257. A payable transfer was dropped beside an unpayable one](bugs/bug-257-dropped-beside-an-unpayable.md)
+- [258. A stream said `rejected` of lines that were paid](bugs/bug-258-rejected-but-paid.md)
+- [259. Retired keys proved a paid transfer expired](bugs/bug-259-forged-expiry.md)
+- [260. One liar of three gave an old balance as the current one](bugs/bug-260-one-liars-balance.md)
+- [261. One wrong clock made a node give old balances](bugs/bug-261-clock-vouched-for-reads.md)
+- [262. Errors and `--help` printed whole secret keys](bugs/bug-262-keys-printed.md)
+- [263. Python paid an address that no key can have](bugs/bug-263-keyless-receiver.md)
+- [264. Retired keys forged blocks and receipts](bugs/bug-264-retired-keys-forge.md)
+- [265. `onEpoch` moved the saved hash back](bugs/bug-265-hash-goes-back.md)
+- [266. A reader that had seen a rival went on accepting receipts](bugs/bug-266-rival-forgotten.md)
+- [267. A removed validator said `serving`, and gave old answers](bugs/bug-267-retired-but-serving.md)
+- [268. `/v1/events` went on past a gap](bugs/bug-268-events-past-a-gap.md)
+- [269. A brief jump of the clocks in a stall misdated receipts](bugs/bug-269-clock-jump-in-a-stall.md)
+- [270. `fee()` missed a rise behind a load balancer](bugs/bug-270-stale-fee.md)
+- [271. `transfer --all` left money, and a liar could steer it](bugs/bug-271-transfer-all.md)
+- [272. A wrong path gave "no such transfer"](bugs/bug-272-wrong-path.md)
+- [273. `submitMany` gave all declined transfers one reason](bugs/bug-273-one-reason.md)
+- [274. TypeScript misread a rounded number and an undefined id](bugs/bug-274-misread-arguments.md)
+- [275. `restore --heights` exited with 0 though it had left blocks out](bugs/bug-275-restore-passes-over-heights.md)
+- [276. A URL's password was printed](bugs/bug-276-passwords-printed.md)
+- [277. One address kept all others from paying](bugs/bug-277-one-address-shuts-out.md)
+- [278. Readers of a large block starved each other](bugs/bug-278-large-blocks-starve-readers.md)
+- [279. TypeScript's errors showed a liar's words](bugs/bug-279-nodes-words.md)
+- [282. A follower gave transfers to sources that were cut off](bugs/bug-282-transfers-for-cut-off-sources.md)
+- [288. `follow --from-snapshot` never started with a short replay window](bugs/bug-288-snapshot-gone-too-soon.md)
+- [289. Calls outlasted their timeouts, and ignored an abort](bugs/bug-289-timeouts.md)
+- [291. One liar ended `provenBalance`, and an honest node was called a liar](bugs/bug-291-liar-ends-balance.md)
+- [301. Installing the package ended a validator that ran by hand](bugs/bug-301-package-ends-a-validator.md)
+- [302. `enact` waited for ever at a validator that leaves](bugs/bug-302-enact-waits-at-a-leaver.md)
+- [306. An epochs file could shrink](bugs/bug-306-epochs-file-shrinks.md)
+- [308. The clients differed in small ways](bugs/bug-308-clients-differ.md)
+- [320. A follower ended when it mended a block of over 26,214 transfers](bugs/bug-320-mending-a-large-block.md)
+- [327. `genesis` left a holder out in silence](bugs/bug-327-row-in-a-comment.md)
