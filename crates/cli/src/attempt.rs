@@ -10,7 +10,7 @@ use std::os::unix::fs::MetadataExt;
 use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result, ensure};
-use tidewater_chain::Transfer;
+use tidewater_chain::{Receipt, Transfer};
 
 use crate::files;
 
@@ -58,16 +58,25 @@ impl Attempts {
         }
         // Another run may have gone all the way since we looked.
         if is_there(&self.receipt)? {
-            self.release(transfer);
+            drop(self.release(transfer));
         }
         self.refuse_paid().map(|()| true)
     }
 
-    /// Removes the pending file if it holds `transfer`: a quicker run may have put the next attempt there. A file that
-    /// stays costs only a refusal.
-    pub(crate) fn release(&self, transfer: &Transfer) {
+    /// The unchecked receipt of `transfer`, if a run has saved it and left the transfer waiting.
+    pub(crate) fn unreported_receipt(&self, transfer: &Transfer) -> Option<Receipt> {
+        self.receipt.is_file().then_some(())?;
+        let receipt: Receipt = files::read_json(&self.receipt, "a receipt").ok()?;
+        let waiting: Transfer = files::read_json(&self.pending, "a signed transfer").ok()?;
+        ([receipt.transfer.payment, waiting.payment] == [transfer.payment; 2]).then_some(receipt)
+    }
+
+    /// Removes the pending file if it holds `transfer`: a quicker run may have put the next attempt there.
+    pub(crate) fn release(&self, transfer: &Transfer) -> Result<()> {
         let remove = || -> Result<()> {
-            let file = File::options().read(true).write(true).open(&self.pending)?;
+            // Some file systems lock only what is open for writing, but the file may be another user's.
+            let file = File::options().read(true).write(true).open(&self.pending);
+            let file = file.or_else(|_| File::open(&self.pending))?;
             // Whoever removes a file holds its lock, so if the name is still this file's, it stays so.
             file.lock()?;
             let (locked, named) = (file.metadata()?, fs::metadata(&self.pending)?);
@@ -78,7 +87,10 @@ impl Attempts {
             }
             Ok(())
         };
-        let _ = remove();
+        match remove() {
+            Err(error) if error.downcast_ref().map(io::Error::kind) == Some(ErrorKind::NotFound) => Ok(()),
+            outcome => outcome.with_context(|| format!("cannot remove {}", self.pending.display())),
+        }
     }
 
     fn refuse_paid(&self) -> Result<()> {
@@ -144,7 +156,7 @@ mod tests {
             descriptors.filter(|it| fs::read_link(it.path()).is_ok_and(|it| it == file)).count()
         };
         thread::scope(|scope| {
-            let slower = scope.spawn(|| attempts.release(&old));
+            let slower = scope.spawn(|| attempts.release(&old).unwrap());
             while times_open() < 2 && !slower.is_finished() {
                 thread::yield_now();
             }

@@ -147,6 +147,8 @@ pub(crate) fn time(length: Duration) -> String {
 
 /// `path` as a word that can be pasted into a shell.
 pub(crate) fn quote(path: &Path) -> String {
+    // It must not pass for an option.
+    let path = if path.to_string_lossy().starts_with('-') { &Path::new(".").join(path) } else { path };
     let text = path.to_string_lossy();
     shlex::try_quote(&text).map_or_else(|_| text.to_string(), Into::into)
 }

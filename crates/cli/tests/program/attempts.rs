@@ -1,7 +1,7 @@
 //! Several runs under one `--receipt`. Status 1 says that it is safe to sign another, so no doubt may give it.
 
 use std::fs;
-use std::os::unix::fs::symlink;
+use std::os::unix::fs::{PermissionsExt, symlink};
 use std::process::Command;
 use std::sync::Arc;
 
@@ -102,19 +102,12 @@ fn a_folder_that_cannot_be_searched_may_hold_an_earlier_attempt() {
 #[cfg(target_os = "linux")]
 #[test]
 fn a_transfer_is_saved_in_a_folder_whose_parent_may_not_be_searched() {
-    use rustix::thread::{CapabilitySet, remove_capability_from_bounding_set};
-
     let (folder, _) = shop();
     fs::create_dir_all(folder.path("home/till")).unwrap();
     for name in ["genesis.json", "new.json"] {
         fs::copy(folder.path(name), folder.path("home/till").join(name)).unwrap();
     }
-    // Root may search anything, but then not the programs that this thread starts.
-    if rustix::process::geteuid().is_root() {
-        for right in [CapabilitySet::DAC_OVERRIDE, CapabilitySet::DAC_READ_SEARCH] {
-            remove_capability_from_bounding_set(right).unwrap();
-        }
-    }
+    obey_permissions();
     let submit = format!("\"$0\" submit new.json --receipt paid.json --timeout 1 {DOWN}");
     let script = format!("chmod 0 .. && ! test -e \"$PWD\" && {submit}; chmod 700 ..");
     let mut command = Command::new("sh");
@@ -132,4 +125,58 @@ fn a_run_that_cannot_begin_knows_of_no_earlier_attempt() {
     command.args(["-c", &script, env!("CARGO_BIN_EXE_tidewater")]).current_dir(folder.path(""));
     let output = command.output().unwrap();
     assert_eq!(output.status.code(), Some(3), "{output:?}");
+}
+
+/// Root may do anything, but then not the programs that this thread starts.
+#[cfg(target_os = "linux")]
+fn obey_permissions() {
+    use rustix::thread::{CapabilitySet, remove_capability_from_bounding_set};
+
+    if rustix::process::geteuid().is_root() {
+        for right in [CapabilitySet::DAC_OVERRIDE, CapabilitySet::DAC_READ_SEARCH] {
+            remove_capability_from_bounding_set(right).unwrap();
+        }
+    }
+}
+
+#[cfg(target_os = "linux")]
+#[tokio::test(flavor = "multi_thread", worker_threads = 1)]
+async fn an_expired_transfer_goes_though_its_file_cannot_be_written_or_else_the_cause_is_told() {
+    let ((folder, _), api) = (shop(), validator(refusal(Code::Expired), || ()).await);
+    let allow =
+        |name, mode| fs::set_permissions(folder.path(name), fs::Permissions::from_mode(mode)).unwrap();
+    fs::create_dir(folder.path("till")).unwrap();
+    folder.write("till/paid.pending.json", folder.read("old.json"));
+    allow("till/paid.pending.json", 0o444);
+    allow("till", 0o555);
+    obey_permissions();
+    let submit = format!("submit till/paid.pending.json --receipt till/paid.json {api}");
+    folder.unfinished(&submit, &["has expired", "Permission denied"]);
+    allow("till", 0o755);
+    assert_eq!(folder.run(&submit).status.code(), Some(1));
+    assert!(!folder.path("till/paid.pending.json").exists());
+}
+
+#[test]
+fn submit_finishes_a_run_that_died_just_after_saving_its_receipt() {
+    let vectors: Value = serde_json::from_str(include_str!("../../../../docs/vectors.json")).unwrap();
+    let (folder, receipt) = (Folder::new(), &vectors["receipts"][0]["input"]);
+    let submit = format!("submit paid.pending.json --receipt paid.json {DOWN}");
+    folder.write("genesis.json", &vectors["genesis"]);
+    folder.write("paid.pending.json", &receipt["transfer"]);
+    let mut forged = receipt.clone();
+    forged["block"]["header"]["height"] = json!(77);
+    folder.write("paid.json", forged);
+    folder.unfinished(&submit, &["exists"]);
+    folder.write("paid.json", receipt);
+    assert_eq!(folder.json(&submit)["status"], "final");
+    assert!(!folder.path("paid.pending.json").exists());
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 1)]
+async fn the_printed_command_works_for_a_receipt_whose_name_begins_with_a_dash() {
+    let ((folder, pay), api) = (shop(), validator(refusal(Code::Expired), || ()).await);
+    folder.write("-a.pending.json", folder.read("old.json"));
+    let said = String::from_utf8(folder.run(&format!("{pay} --receipt=-a.json {api}")).stderr).unwrap();
+    folder.fails(said[said.find("submit ").unwrap()..].trim(), &["will never take effect"]);
 }

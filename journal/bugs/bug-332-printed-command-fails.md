@@ -1,0 +1,11 @@
+# 332. The printed `submit` did not finish the payment
+
+**How it showed.** (a) After a kill between saving the receipt and removing the pending file, it gave 3 for ever. (b) With a receipt's name that began with a dash, it gave 2. It was found by a model that tested the operator's tools, and wrote none of them.
+
+**The cause.** (a) The receipt was never read. (b) The path passed for an option.
+
+**The fix.** (a) If the pending file and a receipt that verifies both hold this very transfer, `submit` syncs the receipt, removes the pending file and gives 0. With no pending file it still gives 3, as the guide says. (b) Every printed command puts `./` before such a path.
+
+**The test.** `submit_finishes_a_run_that_died_just_after_saving_its_receipt` and `the_printed_command_works_for_a_receipt_whose_name_begins_with_a_dash` fail without it.
+
+**The cost.** Two runs of one transfer that overlap in that moment can both give 0.
