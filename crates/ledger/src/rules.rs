@@ -65,6 +65,28 @@ impl Totals {
         self.accounts
     }
 
+    /// As [`Self::pay`], for a transfer that is in no block yet. The fee account may open again beyond the cap, so to empty it
+    /// makes no room for another. A block that takes that room is valid all the same.
+    #[inline]
+    pub fn admit(
+        &mut self,
+        money: &Money,
+        payment: &Payment,
+        before: [u64; 2],
+    ) -> Result<[u64; 2], Rejection> {
+        let mut next = *self;
+        let after = next.pay(money, payment, before)?;
+        if before[1] == 0
+            && after[1] > 0
+            && money.fee_account == Some(payment.sender)
+            && money.max_accounts.is_some_and(|most| next.accounts > most.into())
+        {
+            return Err(Rejection::TooManyAccounts);
+        }
+        *self = next;
+        Ok(after)
+    }
+
     /// Counts `payment` between a sender and a receiver that hold these sums, and returns what it leaves them. An error changes nothing.
     #[inline]
     pub fn pay(

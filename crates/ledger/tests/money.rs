@@ -8,9 +8,9 @@ use rand::{Rng, SeedableRng};
 use tidewater_chain::testing::{TestChain, account_key};
 use tidewater_chain::{
     Accounts, Address, Allocation, Batch, Block, Chain, Change, Header, Issuer, Money, Parameter, Payment,
-    Reference, Signature, Transfer,
+    Reference, Signature, Transfer, TransferId,
 };
-use tidewater_ledger::{Ledger, Rejection};
+use tidewater_ledger::{Draft, Ledger, Rejection};
 
 const LEAST: u64 = 10;
 
@@ -106,11 +106,16 @@ fn money_is_conserved_and_nothing_overflows_across_changes_of_the_rules() {
                 let payment =
                     Payment { sender, receiver, amount, reference: Reference(rng.random()), expires: height };
                 let transfer = Transfer { payment, signature: Signature([0; 64]) };
+                let sweeps_to_new = Some(sender) == money.fee_account && model.balances[&receiver] == 0;
                 let (id, expected) =
                     (transfer.id(&chain.id()), model.after(money, &payment).map(|it| model = it));
                 assert_eq!(ledger.apply(&mut draft, &id, &payment), expected, "seed {seed}, {payment:?}");
                 if unfinal.is_empty() && batch.ids().is_empty() {
-                    assert_eq!(ledger.check_funds(&payment, (0, 0)), expected, "seed {seed}, {payment:?}");
+                    let is_over =
+                        model.balances[&receiver] > 0 && model.count() > money.max_accounts.unwrap() as usize;
+                    let admitted =
+                        if sweeps_to_new && is_over { Err(Rejection::TooManyAccounts) } else { expected };
+                    assert_eq!(ledger.check_funds(&payment, (0, 0)), admitted, "seed {seed}, {payment:?}");
                 }
                 *seen.entry(format!("{expected:?}")).or_insert(0) += 1;
                 expected.iter().for_each(|()| batch.push(id, transfer));
@@ -155,4 +160,41 @@ fn a_sender_must_cover_the_fees_of_all_that_it_has_pending() {
     let payment = test.transfer(0, 1, test.allocations[0].balance - 100 - 3 * 7, 0, 9).payment;
     assert_eq!(ledger.check_funds(&payment, (2, 100)), Ok(()));
     assert_eq!(ledger.check_funds(&payment, (3, 100)), Err(Rejection::InsufficientFunds));
+}
+
+/// A ledger with the cap's accounts, less `room`, and the fee account; and a transfer of all that holds to a new address.
+fn sweep(room: u32) -> (Ledger, Draft, TransferId, Payment) {
+    let test = TestChain::new(&[1]);
+    let (mut genesis, fees) = (test.chain.genesis().clone(), 5000);
+    genesis.protocol = 2;
+    let cap = test.allocations.len() as u32 + room;
+    genesis.settings = vec![Parameter::FeeAccount(account_key(fees).address()), Parameter::MaxAccounts(cap)];
+    let chain = Chain::reopen(genesis).unwrap();
+    let mut ledger = Ledger::genesis(&chain, test.allocations.clone(), 0).unwrap();
+    let paid = Batch::new(&chain.id(), vec![test.transfer(0, fees, 100, 0, 9)]);
+    let block = Block::seal(&chain.id(), 1, &Header::GENESIS, 1, (&paid).into());
+    ledger.finalize(&block).unwrap();
+    let (draft, all) = (ledger.begin(block.id()).unwrap(), test.transfer(fees, fees + 1, 100, 0, 9));
+    (ledger, draft, all.id(&chain.id()), all.payment)
+}
+
+#[test]
+fn admission_and_leaders_do_not_let_the_fee_account_pass_its_place_beyond_the_cap_on() {
+    for (room, expected) in [(0, Err(Rejection::TooManyAccounts)), (1, Ok(()))] {
+        let (ledger, mut draft, id, payment) = sweep(room);
+        assert_eq!(ledger.check_funds(&payment, (0, 0)), expected);
+        assert_eq!(ledger.apply(&mut draft.clone().into_trial(), &id, &payment), expected);
+        assert_eq!(
+            ledger.apply(&mut draft, &id, &payment),
+            Ok(()),
+            "a block of protocol 2 is no longer valid"
+        );
+    }
+}
+
+#[test]
+#[should_panic(expected = "a Byzantine leader can pass the cap")]
+fn no_valid_block_passes_the_cap_by_sweeping_the_fee_account() {
+    let (ledger, mut draft, id, payment) = sweep(0);
+    assert!(ledger.apply(&mut draft, &id, &payment).is_err(), "a Byzantine leader can pass the cap");
 }

@@ -189,7 +189,7 @@ fn execute<'a>(
             _ => rejection.to_string(),
         };
         // A false balance must not overflow.
-        let outcome = totals.pay(money, &payment, [balance, (*held).min(u64::MAX - amount)]);
+        let outcome = totals.admit(money, &payment, [balance, (*held).min(u64::MAX - amount)]);
         [balance, *held] = outcome.map_err(|it| anyhow!("line {}: {}", row.line, explain(it)))?;
     }
     Ok(())

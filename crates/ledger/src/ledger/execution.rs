@@ -152,7 +152,10 @@ impl Ledger {
         }
         let balance = |party: &Party| draft.changes.balance(party).unwrap_or(party.opening);
         let before = [balance(sender), balance(receiver)];
-        let [left, received] = draft.changes.totals.pay(&draft.changes.money, payment, before)?;
+        let [left, received] = match draft.is_trial {
+            true => draft.changes.totals.admit(&draft.changes.money, payment, before)?,
+            false => draft.changes.totals.pay(&draft.changes.money, payment, before)?,
+        };
         draft.changes.set_balance(sender, left);
         draft.changes.set_balance(receiver, received);
         draft.changes.spend(hash, spending);
