@@ -18,10 +18,11 @@ use tidewater_chain::{
     Address, BalanceProof, EpochNumber, Excerpt, Hash, Height, Slot, SnapshotCertificate, Transfer,
     TransferId,
 };
+use tokio::time::timeout;
 
 use crate::location::Location;
 use crate::transport::{Outgoing, Pool};
-use crate::{BadUrl, Fault, Frames, Lines, Submitter};
+use crate::{BadUrl, Fault, Frames, Lines, Submitter, within};
 
 const JSON: &str = "application/json";
 
@@ -42,6 +43,7 @@ pub struct Endpoint {
     http: Pool,
     is_abridged: bool,
     min_height: Option<Height>,
+    silence: Option<Duration>,
 }
 
 impl FromStr for Endpoint {
@@ -49,7 +51,13 @@ impl FromStr for Endpoint {
 
     fn from_str(text: &str) -> Result<Self, BadUrl> {
         let location = Arc::<Location>::new(text.parse()?);
-        Ok(Self { http: Pool::new(location.is_tls()), location, is_abridged: false, min_height: None })
+        Ok(Self {
+            http: Pool::new(location.is_tls()),
+            location,
+            is_abridged: false,
+            min_height: None,
+            silence: None,
+        })
     }
 }
 
@@ -80,6 +88,12 @@ impl Endpoint {
     /// statements, and look-ups of a transfer, a slot or a block take that. With 0 it answers however old its last block is.
     pub fn since(self, min_height: Height) -> Self {
         Self { min_height: Some(min_height), ..self }
+    }
+
+    /// The same validator, whose blocks and bundles time out once no byte of them has come for so long. On a thin line they
+    /// take as long as they need. So can a liar's, so others must be asked meanwhile.
+    pub fn until_silent_for(&self, silence: Duration) -> Self {
+        Self { silence: Some(silence), ..self.clone() }
     }
 
     /// The same validator, over connections of its own.
@@ -159,7 +173,7 @@ impl Endpoint {
 
     /// The bytes of one bundle of the snapshot at `height`.
     pub async fn bundle(&self, height: Height, index: u32) -> Result<Bytes, Fault> {
-        collect(self.open(&format!("/v1/snapshots/{height}/{index}"), BINARY).await?).await
+        self.download(&format!("/v1/snapshots/{height}/{index}")).await
     }
 
     /// What has become of a transfer.
@@ -201,8 +215,7 @@ impl Endpoint {
         descendants: u32,
     ) -> Result<FinalBlock, Fault> {
         let path = format!("/v1/blocks/{height}?descendants={descendants}&transfers={transfers}");
-        let body = self.open(&path, BINARY).await?;
-        let frame = FinalBlock::read_frame(&collect(body).await?).map_err(Fault::malformed)?;
+        let frame = FinalBlock::read_frame(&self.download(&path).await?).map_err(Fault::malformed)?;
         frame.map(|(block, _)| block).ok_or_else(|| Fault::malformed("the block was cut short"))
     }
 
@@ -265,6 +278,18 @@ impl Endpoint {
 
     fn with_proof(&self, path: String) -> String {
         if self.is_abridged { with_parameter(&path, "descendants", FEW_IN_JSON.into()) } else { path }
+    }
+
+    async fn download(&self, path: &str) -> Result<Bytes, Fault> {
+        let opening = self.open(path, BINARY);
+        let Some(silence) = self.silence else { return collect(opening.await?).await };
+        let (mut body, mut bytes) =
+            (Limited::new(within(silence, opening).await?, MAX_ANSWER_BYTES), Vec::new());
+        while let Some(frame) = timeout(silence, body.frame()).await.map_err(|_| Fault::TimedOut)? {
+            let frame = frame.map_err(|error| Fault::unreachable(&*error))?;
+            bytes.extend_from_slice(&frame.into_data().unwrap_or_default());
+        }
+        Ok(bytes.into())
     }
 
     async fn open(&self, path: &str, accept: &str) -> Result<Incoming, Fault> {

@@ -16,13 +16,16 @@ use tidewater_client::{Endpoint, Epochs, Fault, Timing, within};
 use tidewater_ledger::{Ledger, OpeningError};
 use tidewater_server::SNAPSHOT_LOAN;
 use tidewater_snapshot::{Bundle, restore};
-use tokio::time::{sleep, timeout};
+use tokio::time::{Instant, sleep, timeout};
 
 use crate::sources::check_rival;
 
 /// From each source. They fill a round trip of 200 ms at 14 MB/s.
 const BUNDLES_AT_ONCE: usize = 4;
+/// A source may be silent for so long over a bundle.
 const BUNDLE_PATIENCE: Duration = Duration::from_secs(10);
+/// Where there are more requests to make than bundles, one more begins this often, so that copies do not crowd a thin line.
+const HEDGE_INTERVAL: Duration = Duration::from_secs(1);
 /// The pause before a source that has failed is asked again.
 const RETRY_PAUSE: Duration = Duration::from_secs(1);
 /// Honest validators keep a snapshot for less, but for a loan. Liars could serve theirs for ever, and as slowly as they liked.
@@ -95,7 +98,7 @@ async fn offer(epochs: &Epochs, source: &Endpoint) -> Result<Manifest, Fault> {
     Ok(certificate.manifest)
 }
 
-/// Gives up once bundles have stopped coming.
+/// Gives up once bytes have stopped coming.
 async fn download(sources: &[Endpoint], manifest: &Manifest) -> Option<Vec<Vec<u8>>> {
     let missing = RefCell::new(VecDeque::from_iter(0..Bundle::count(manifest)));
     let here = RefCell::new(BTreeMap::new());
@@ -103,8 +106,11 @@ async fn download(sources: &[Endpoint], manifest: &Manifest) -> Option<Vec<Vec<u
         let mut missing = missing.borrow_mut();
         missing.pop_front().inspect(|&index| missing.push_back(index))
     };
-    let work = async |source: &Endpoint| {
+    let asked_at = vec![Cell::new(None); BUNDLES_AT_ONCE * sources.len()];
+    let work = async |(place, source): (usize, &Endpoint)| {
+        sleep(HEDGE_INTERVAL * (place as u32 + 1).saturating_sub(Bundle::count(manifest))).await;
         while let Some(index) = longest_unasked() {
+            asked_at[place].set(Some(Instant::now()));
             match fetch(source, manifest, index).await {
                 Ok(pages) => {
                     here.borrow_mut().insert(index, pages);
@@ -117,10 +123,14 @@ async fn download(sources: &[Endpoint], manifest: &Manifest) -> Option<Vec<Vec<u
             }
         }
     };
-    let mut workers = FuturesUnordered::from_iter((0..BUNDLES_AT_ONCE).flat_map(|_| sources).map(work));
+    let mut workers =
+        FuturesUnordered::from_iter((0..BUNDLES_AT_ONCE).flat_map(|_| sources).enumerate().map(work));
     let mut count = 0;
     while timeout(2 * BUNDLE_PATIENCE, workers.next()).await.is_err() {
-        if std::mem::replace(&mut count, here.borrow().len()) == count {
+        // A silent request would have made way for the next by now.
+        let is_coming =
+            asked_at.iter().filter_map(Cell::get).any(|at| at.elapsed() > BUNDLE_PATIENCE + RETRY_PAUSE);
+        if std::mem::replace(&mut count, here.borrow().len()) == count && !is_coming {
             return None;
         }
     }
@@ -128,6 +138,6 @@ async fn download(sources: &[Endpoint], manifest: &Manifest) -> Option<Vec<Vec<u
 }
 
 async fn fetch(source: &Endpoint, manifest: &Manifest, index: u32) -> Result<Vec<Vec<u8>>, Fault> {
-    let bytes = within(BUNDLE_PATIENCE, source.bundle(manifest.header.height, index)).await?;
+    let bytes = source.until_silent_for(BUNDLE_PATIENCE).bundle(manifest.header.height, index).await?;
     Bundle::open(&bytes, manifest, index).ok_or(Fault::Wrong("these are not the snapshot's pages"))
 }

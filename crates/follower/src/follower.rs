@@ -12,11 +12,11 @@ use tidewater_server::{Halt, Listener, Metrics, Progress, RememberingVerifier, S
 use tidewater_store::{Limits, Opened};
 use tokio::sync::{Semaphore, mpsc, oneshot};
 
-use crate::bootstrap;
 use crate::core::{Core, History, Input, keep_epochs};
 use crate::handle::{BALANCE_PROOFS_AT_ONCE, Handle};
 use crate::index::Index;
 use crate::sources::{self, Sources};
+use crate::{beginning, bootstrap};
 
 /// Clients' batches and questions beyond this many are `busy`. Blocks wait their turn, and are never dropped.
 const MAX_INPUTS: usize = 1024;
@@ -87,18 +87,24 @@ impl Follower {
         ensure!(tidewater_store::validator_of(&data_dir).is_none(), refusal);
         let mut store = tidewater_store::open(&data_dir, chain.clone(), &accounts, rand::random())?;
         ensure!(store.recovered.fence.is_none(), refusal);
+        tidewater_store::mark_as_followers(&data_dir)?;
         let epochs = Arc::new(Epochs::new(chain.clone()).trusting(trusted_hash));
         let was_empty = store.ledger.tip().height == 0;
         if from_snapshot && was_empty {
             leap(&mut store, &epochs, &sources)?;
         }
         let (archive, height) = (store.archive.clone(), store.ledger.tip().height);
+        let unusable = || format!("cannot keep where statements begin in {}", data_dir.display());
         let index = Arc::new(Index::open(
             data_dir.join("statements"),
             chain.id(),
-            archive.leaps().base,
+            beginning::earliest(&data_dir, archive.leaps().base).with_context(unusable)?,
             Limits::default().patience,
         )?);
+        // A folder with no block may yet begin at a snapshot.
+        if height > 0 {
+            beginning::note(&data_dir, index.base).with_context(unusable)?;
+        }
 
         let (metrics, (inbox, inputs)) = (Arc::<Metrics>::default(), mpsc::channel(MAX_INPUTS));
         let (progress, notices) = Progress::new(height, metrics.clone());
@@ -115,6 +121,7 @@ impl Follower {
         let balance_turns = Semaphore::new(BALANCE_PROOFS_AT_ONCE);
         let handle = Arc::new(Handle {
             inbox,
+            archive: archive.clone(),
             recalls,
             sources,
             validators,

@@ -8,11 +8,14 @@ use tidewater_archive::{Answer, Question};
 use tidewater_chain::{Address, BalanceProof, Batch, BlockId, Height, TransferId, epoch_of};
 use tidewater_client::Client;
 use tidewater_server::{Asked, Backend, Mentions, NEAR_TIP_SLOTS, PATIENCE, Progress, Scrape, explain};
+use tidewater_store::Archive;
 use tokio::sync::{Semaphore, mpsc, oneshot};
+use tokio::task::spawn_blocking;
 use tokio::time::timeout;
 
 use crate::core::{Core, Input};
 use crate::index::{Fact, Index};
+use crate::left_behind;
 use crate::replica::sources_needed;
 use crate::sources::{BARRIER_LIFE, Recall, Sources};
 
@@ -23,6 +26,7 @@ const MAX_SNAPSHOT_INTERVALS: Height = 3;
 
 pub(crate) struct Handle {
     pub(crate) inbox: mpsc::Sender<Input>,
+    pub(crate) archive: Archive,
     pub(crate) recalls: mpsc::Sender<Recall>,
     pub(crate) sources: Arc<Sources>,
     /// Asks the same sources for what only validators have.
@@ -224,9 +228,20 @@ impl Backend for Handle {
     }
 
     fn recall(&self, question: Question) -> Asked<'_, Answer> {
-        let (reply, answer) = oneshot::channel();
-        drop(self.recalls.try_send((question, reply)));
-        Box::pin(async { Ok(answer.await.unwrap_or(Answer::Busy)) })
+        Box::pin(async move {
+            if let Question::Block(height) | Question::Proof(height) = question
+                && self.archive.leaps().has_left(height)
+            {
+                let (archive, sources) = (self.archive.clone(), self.sources.clone());
+                let read = spawn_blocking(move || left_behind::answer(&archive, sources.chain(), question));
+                if let Ok(Some(answer)) = read.await {
+                    return Ok(answer);
+                }
+            }
+            let (reply, answer) = oneshot::channel();
+            drop(self.recalls.try_send((question, reply)));
+            Ok(answer.await.unwrap_or(Answer::Busy))
+        })
     }
 
     fn passes_questions_on(&self) -> bool {

@@ -11,11 +11,13 @@
 //! `core` thread owns the log and the [`Replica`], which has the ledger and does no I/O.
 //! The HTTP server is the validator's own, from `tidewater-server`.
 
+mod beginning;
 mod bootstrap;
 mod core;
 mod follower;
 mod handle;
 mod index;
+mod left_behind;
 mod outbox;
 mod replica;
 mod sources;

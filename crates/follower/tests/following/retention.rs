@@ -4,7 +4,7 @@ use std::sync::Arc;
 use std::sync::atomic::Ordering::SeqCst;
 use std::time::Duration;
 
-use tidewater_api::{Code, Position, SlotStatus, TransferStatus};
+use tidewater_api::{Code, Position, SlotStatus, StreamEvent, TransferStatus};
 use tidewater_chain::testing::TestChain;
 use tidewater_chain::{Chain, Transfer, TransferId};
 use tidewater_client::{Endpoint, Fault};
@@ -153,4 +153,16 @@ async fn it_is_not_healthy_while_its_statements_stand_still() {
     stage.assert_true().await;
     stage.grow(1);
     assert!(stage.caught_up().await.healthy);
+}
+
+#[tokio::test]
+async fn unpaid_transfers_in_an_old_batch_cost_the_paid_ones_no_receipt() {
+    let stage = pruned().await;
+    let unpaid = |number| stage.world.test.transfer(7, 1, 1, number, 5);
+    let batch = Vec::from_iter(stage.truth().into_iter().zip(0..8).flat_map(|(paid, it)| [paid, unpaid(it)]));
+    let (mut events, mut receipts) = (stage.endpoint().submit_batch(&batch).await.unwrap(), 0);
+    while let Some(event) = events.next().await.unwrap() {
+        receipts += usize::from(matches!(event, StreamEvent::Final(_)));
+    }
+    assert_eq!(receipts, 8);
 }

@@ -70,8 +70,8 @@ async fn an_index_that_began_at_a_snapshot_does_not_pass_for_the_whole_history()
     stage.assert_true().await;
 }
 
-#[tokio::test(flavor = "multi_thread", worker_threads = 1)]
-async fn statements_lose_nothing_if_it_must_begin_again_at_a_later_snapshot() {
+/// It began at height 20, lost its checkpoints at 24, and began again at 32. Also counts the shop's transfers up to 20.
+async fn after_a_second_snapshot() -> (Stage, usize) {
     let mut stage = Stage::new(20);
     stage.from_snapshot = true;
     stage.follow(&[Conduct::Honest]).await;
@@ -86,6 +86,29 @@ async fn statements_lose_nothing_if_it_must_begin_again_at_a_later_snapshot() {
     stage.grow(1);
     stage.caught_up().await;
     assert_eq!(listed_from(&stage, 21).await, stage.truth()[before..]);
+    (stage, before)
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 1)]
+async fn statements_lose_nothing_if_it_must_begin_again_at_a_later_snapshot() {
+    let (mut stage, before) = after_a_second_snapshot().await;
+    stage.stop();
+    std::fs::remove_dir_all(stage.path("data/statements")).unwrap();
+    stage.follow(&[Conduct::Honest]).await;
+    stage.caught_up().await;
+    let refusal = stage.endpoint().statement(&shop(), Position::start_of(20)).await.unwrap_err();
+    assert_eq!(refusal, tidewater_client::Fault::BeginsAt(21));
+    assert_eq!(listed_from(&stage, 21).await, stage.truth()[before..]);
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 1)]
+async fn its_own_blocks_from_before_a_second_snapshot_need_no_source() {
+    let (mut stage, _) = after_a_second_snapshot().await;
+    stage.follow(&[Conduct::Lacking(30)]).await;
+    stage.caught_up().await;
+    for height in 21..=24 {
+        assert_eq!(stage.endpoint().block(height, true).await.ok(), stage.world.block(height));
+    }
 }
 
 /// If each had its ten seconds in turn, no validator would keep the snapshot for long enough.

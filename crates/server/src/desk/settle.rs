@@ -91,6 +91,7 @@ fn may_lie_below(node: &Service, first: Height, expires: Height) -> bool {
 
 /// Asks the coded archive after one transfer at a time. A block that it gives answers all others in it too.
 async fn settle_archived(node: &Service, height: Height, mut waiters: Vec<(Waiter, Height)>) -> Vec<Waiter> {
+    let mut again = Vec::new();
     while let Some((waiter, before)) = waiters.pop() {
         if waiter.client.is_closed() {
             continue;
@@ -107,12 +108,14 @@ async fn settle_archived(node: &Service, height: Height, mut waiters: Vec<(Waite
                     waiter.answer(Outcome::Final(placed));
                 }
             }
+            // Only `busy` says anything of the others.
             Err(problem) => {
-                return reject(waiters.into_iter().map(|(other, _)| other).chain([waiter]), &problem);
+                let others = waiters.extract_if(.., |_| problem.code == Code::Busy);
+                again.extend(reject(others.map(|(other, _)| other).chain([waiter]), &problem));
             }
         }
     }
-    Vec::new()
+    again
 }
 
 async fn settle_held(node: &Service, blocks: BTreeMap<Height, Vec<(Waiter, u32)>>) -> Vec<Waiter> {

@@ -1,0 +1,39 @@
+//! Answers that come steadily, but take longer than a silent source is waited for.
+
+use std::time::Duration;
+
+use tidewater_follower::Follower;
+
+use crate::fake::Conduct;
+use crate::harness::{Stage, eventually};
+use crate::retention::pruned;
+
+#[tokio::test]
+async fn a_block_is_awaited_for_as_long_as_its_bytes_come() {
+    let mut stage = Stage::new(2);
+    stage.follow(&[Conduct::Trickling(Duration::from_secs(31))]).await;
+    stage.assert_true().await;
+}
+
+#[tokio::test]
+async fn a_snapshot_is_awaited_for_as_long_as_its_bytes_come() {
+    let mut stage = Stage::new(20);
+    stage.from_snapshot = true;
+    let config = stage.config(&[Conduct::Trickling(Duration::from_secs(21))]).await;
+    let start = std::thread::spawn(|| Follower::start(config));
+    eventually("it starts", async || start.is_finished().then_some(())).await;
+    stage.follower = Some(start.join().unwrap().unwrap());
+    assert_eq!(stage.endpoint().status().await.unwrap().height, 20);
+}
+
+#[tokio::test]
+#[should_panic(expected = "it gives up on a dropped block that is still coming")]
+async fn a_dropped_block_is_awaited_for_as_long_as_its_bytes_come() {
+    let mut stage = pruned().await;
+    stage.follow(&[Conduct::Trickling(Duration::from_secs(60))]).await;
+    stage.caught_up().await;
+    assert!(
+        stage.endpoint().block(1, true).await.is_ok(),
+        "it gives up on a dropped block that is still coming"
+    );
+}

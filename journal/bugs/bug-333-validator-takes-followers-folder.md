@@ -1,0 +1,11 @@
+# 333. A validator took over a follower's data folder
+
+**How it showed.** It voted there, dropped the follower's old blocks, and left a folder that the follower refused. It was found by a model that checked a record of clients' requests against the promises, and wrote none of the code.
+
+**The cause.** A follower's label names nobody, which also means that the folder is free.
+
+**The fix.** A follower leaves an empty file, `follower`. A validator refuses a folder that is not yet its own and has that, or `statements/`, before anything changes. A mark in the label would have needed a new format.
+
+**The test.** `a_validator_refuses_a_followers_folder_and_leaves_it_as_it_is` fails without it.
+
+**The cost.** A follower's folder cannot seed a validator. One of release 0.2.0 whose index is removed has no mark until its follower starts again.
