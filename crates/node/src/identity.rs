@@ -36,7 +36,10 @@ impl Identity {
                      joins the chain by a proposal, name other nodes under `sources` in the config"
                 );
                 let is_known = |&id: &ValidatorId| chain.epochs().any(|epoch| epoch.committee.contains(id));
-                if let Some(other) = tidewater_store::validator_of(&config.data_dir).filter(is_known) {
+                // The index may have passed to this key. If not, the folder is refused when it is opened.
+                if let Some(other) = tidewater_store::validator_of(&config.data_dir).filter(is_known)
+                    && !tidewater_store::has_empty_log(&config.data_dir)
+                {
                     bail!(
                         "the folder {} is that of validator {other}, which has another key than {key}; a new key needs a \
                          new `data_dir`",

@@ -1,5 +1,9 @@
 //! What is still wrong. The README describes each.
 
+use tidewater_chain::testing::{TestChain, entry};
+use tidewater_chain::{Change, Hash, MAX_VALIDATORS, Member, Parameter};
+use tidewater_store::Owner;
+
 use super::chain::Chain;
 use crate::common::eventually;
 
@@ -14,4 +18,35 @@ fn one_that_has_lost_its_disk_gives_the_blocks_that_it_has_fetched_in_a_stall() 
     eventually("it has a block", || chain.status(0)["height"].as_u64() >= Some(1));
     let answer = chain.get(0, "/v1/blocks/1");
     assert!(!answer.contains("catching_up"), "it withholds a final block that it holds");
+}
+
+#[test]
+#[should_panic(expected = "it withholds a balance of any age")]
+fn one_that_restarts_in_a_stall_gives_a_balance_of_any_age() {
+    let mut chain = Chain::launched(2);
+    chain.kill(0..2);
+    chain.start(0..1);
+    eventually("it has read its log", || chain.status(0)["height"].as_u64() >= Some(1));
+    let path = format!("/v1/accounts/{}?min_height=0", chain.folder.ok("address shop.key"));
+    assert!(!chain.get(0, &path).contains("catching_up"), "it withholds a balance of any age");
+}
+
+/// An anchor is named by the index alone.
+#[test]
+#[should_panic(expected = "HasVoted")]
+fn a_new_key_can_init_on_the_machine_of_its_indexes_former_holder() {
+    let mut chain = Chain::launched(1);
+    chain.kill(0..1);
+    let rules = tidewater_chain::Chain::from_json(chain.folder.read("genesis.json").as_bytes()).unwrap();
+    let heir = Owner { former_secret: Hash::of(&[b"another key"]), ..Owner::new(0, chain.folder.anchors()) };
+    tidewater_store::init_as(Some(&heir), chain.folder.path("heir"), &rules).unwrap();
+}
+
+#[test]
+#[should_panic(expected = "the very next proposal gives it away")]
+fn a_leaver_keeps_its_index_while_it_hands_over() {
+    let test = TestChain::new(&[1; MAX_VALIDATORS]);
+    test.change(vec![Change::SetStake { member: 0, stake: 0 }, Change::Set(Parameter::Protocol(2))]);
+    let next = test.change(vec![Change::Admit(Member { stake: 1, entry: entry(MAX_VALIDATORS as u16) })]);
+    assert!(!next.committee.contains(0), "the very next proposal gives it away");
 }

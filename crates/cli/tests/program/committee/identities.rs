@@ -1,0 +1,73 @@
+//! Telling one key, folder or vote from another's.
+
+use crate::chain::Chain;
+use crate::common::eventually;
+
+#[test]
+fn a_late_init_prints_the_hash_of_its_own_admission() {
+    let chain = Chain::founded(&[9], 1, "");
+    chain.enroll(1, "di");
+    chain.propose("--admit 1.json=1", 0..2);
+    let hash = chain.folder.json(&chain.enactment())["hash"].clone();
+    chain.propose("--block-transfers 1000", 0..1);
+    chain.enact();
+    let printed = chain.folder.json(&Chain::on(1, "init"));
+    assert_eq!((printed["epoch"].as_u64(), &printed["hash"]), (Some(1), &hash));
+}
+
+#[test]
+fn a_validator_that_has_moved_stays_there_when_its_key_is_replaced() {
+    let mut chain = Chain::founded(&[9, 1], 2, "");
+    chain.enroll(2, "v1");
+    chain.propose("--replace v1=2.json", 0..3);
+    chain.enact();
+    chain.votes_in(1, 0..1);
+    chain.kill(1..2);
+    let address = format!("127.0.0.1:{}", chain.port(3));
+    chain.set(1, &format!("moved = {{ v1 = '{address}' }}"));
+    chain.start(1..2);
+    eventually("it answers", || chain.status(1)["links"].is_object());
+    assert_eq!(chain.status(1)["links"]["addresses"][0], address);
+}
+
+#[test]
+fn old_certificates_show_a_restarted_node_no_vote_of_a_dead_validator() {
+    let mut chain = Chain::founded(&[1, 1], 0, "");
+    chain.kill(0..2);
+    chain.start(0..1);
+    eventually("it has read its log", || chain.status(0)["unanswered"].is_object());
+    assert_eq!(chain.members(0)[1]["seen"]["last_vote_ms"].as_u64(), None);
+}
+
+/// The label has only an index, which may have passed to this key.
+#[test]
+fn a_folder_with_no_log_does_not_keep_a_new_key_from_asking_its_sources() {
+    let chain = Chain::prepare(1);
+    chain.each(0..1, "rm v#/accounts.bin");
+    chain.folder.fails(&Chain::on(0, "run"), &["accounts.bin"]);
+    chain.enroll(1, "di");
+    chain.each(1..2, "mv v0/data v#");
+    let mut run = chain.folder.spawn(&Chain::on(1, "run"), "run.log");
+    eventually("it asks", || {
+        assert!(run.0.try_wait().unwrap().is_none(), "{}", chain.folder.read("run.log"));
+        chain.folder.read("run.log").contains("Waiting until a proposal")
+    });
+}
+
+#[test]
+fn a_validator_refuses_a_followers_folder_and_leaves_it_as_it_is() {
+    let chain = Chain::prepare(1);
+    let (source, api) = (chain.port(0), chain.port(1));
+    let follow = format!("follow --data-dir v0/data --api 127.0.0.1:{api} --sources 127.0.0.1:{source}");
+    let follower = chain.folder.spawn(&follow, "follower.log");
+    eventually("the follower has started", || chain.status(1).is_object());
+    drop(follower);
+    // Without its index, and as release 0.2.0 left it.
+    for missing in ["statements", "follower"] {
+        chain.each(0..1, &format!("mv v#/data/{missing} aside && cp -a v#/data before"));
+        for command in ["init", "run"] {
+            chain.folder.fails(&Chain::on(0, command), &["a follower's"]);
+        }
+        chain.each(0..1, &format!("diff -r before v#/data && rm -r before && mv aside v#/data/{missing}"));
+    }
+}

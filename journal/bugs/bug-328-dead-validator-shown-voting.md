@@ -1,0 +1,11 @@
+# 328. `tidewater validators` showed a dead validator as having just voted
+
+**How it showed.** A node that had restarted said "1 s ago" of one that had been dead for 31 s. It was found by a model that tested the operator's tools, and wrote none of them.
+
+**The cause.** Each certificate was dated when it was seen, also old ones from the log or from peers.
+
+**The fix.** A certificate counts only if it is news, by the rule that the status's `silent` already used.
+
+**The test.** `old_certificates_show_a_restarted_node_no_vote_of_a_dead_validator` fails without it.
+
+**The cost.** After a restart in a stall, a live member that sends no vote is "none seen".
