@@ -20,4 +20,4 @@
 **What it cost.** A checkpoint grows by the file of epochs, about 600 bytes for each small change. The format stays 7: the entry is no pledge, so 0.2.0 passes over it, and it ignores what follows a checkpoint's balances.
 A start from a checkpoint of 0.2.0 reads up to 1,200 rows more. If over 40% start together from such checkpoints that lack those rows, on a chain that has had a change, it waits for `confirm`.
 
-**What is left.** In that last case an operator who confirms a restored folder is believed, as for any backup. And if a passed-over checkpoint was the only one that the log reaches back to, the validator lacks its log until its next fence, or its next start after the change is fetched.
+**What is left.** In that last case an operator who confirms a restored folder is believed, as for any backup. Nor is there any such doubt if the label says that the chain has had no change, or every upgrade from 0.1.0 could need `confirm`. To slip through there, a restore must bring back the old label, delete both files of epochs, and leave the new log. And if a passed-over checkpoint was the only one that the log reaches back to, the validator lacks its log until its next fence, or its next start after the change is fetched.

@@ -9,6 +9,8 @@
 **The fix.** While a change is known, one with an unconfirmed log passes a fence only once its final blocks [prove](bug-205-sleeper-loses-its-log.md) that the epoch lasts so long. That is the very test which the fence meets at the boundary.
 With no change known, the proof fails only after a whole activation delay without a final block. Then it must have executed a parent of its window, and goes by that as before. A confirmed log keeps its earlier fence wherever the proof fails.
 
+**What the first fix missed.** One whose start had [a failed read](bug-206-failed-read-and-a-leap.md) seems to have no log to lose, and still passed such a fence. That showed when failed reads went into the model of `resume.rs`. It now holds back too.
+
 **An option that lost.** To keep the earlier fence beside the new one, for `confirm`, would never hold a validator back. But the earlier one may be a backup's, and operators are right to take a validator that has passed a fence for sound.
 
 **The test.** `an_unconfirmed_log_passes_no_fence_that_may_lie_beyond_a_boundary_block_that_has_yet_to_arrive` fails without it.

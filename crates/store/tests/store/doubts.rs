@@ -24,6 +24,7 @@ fn after_a_leap_in_doubt(
     spoil(&world.segment(), place_of(&world, &vote));
     let (mut store, mut source) = (world.open(), other.open());
     assert_eq!((store.recovered.fence, store.recovered.votes.contains(&vote)), (None, false));
+    assert!(store.recovered.may_regain_fence);
     append(&mut store, meanwhile);
     for height in [35, 40] {
         other.advance(&mut source, height);

@@ -32,6 +32,7 @@ fn a_reopened_store_has_the_chain_and_what_lies_beyond_it() {
     world.check(&store, 5);
     let expected = Recovered {
         reached: Default::default(),
+        may_regain_fence: false,
         epochs: Vec::new(),
         unreached: None,
         is_anchored: false,

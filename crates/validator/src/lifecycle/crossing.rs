@@ -28,7 +28,7 @@ pub(super) fn may_cost_log(
     rejoin: &Rejoin,
     fence: Slot,
 ) -> bool {
-    if !rejoin.has_log() || reached.lasts_until(&cx.chain, fence) {
+    if !rejoin.has_log_to_lose() || reached.lasts_until(&cx.chain, fence) {
         return false;
     }
     // With no change known, nothing has been final for a whole activation delay, and that may not end without us. So then we go by

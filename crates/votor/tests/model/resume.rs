@@ -1,6 +1,7 @@
 //! The whole way from a start to a first vote, in two epochs of whole windows: fences, resuming from a log, and the boundary.
 //!
-//! Any validator may be killed or rebooted at any time, and some may come back on an old or an empty disk. A validator resumes once
+//! Any validator may be killed or rebooted at any time, and some may come back on an old or an empty disk, or fail to read it.
+//! A validator resumes once
 //! 60% has answered and nothing is becoming final. The liar and the network can bring both about at will, so here it may resume at
 //! any time. As in [`crate::fence`], everyone votes as far ahead as it may, and the liar signs everything and answers "genesis".
 
@@ -39,6 +40,8 @@ struct Node {
     disk: Disk,
     /// From where its log claims to be complete.
     complete_from: Option<Window>,
+    /// Its start could not read all of that, and it has passed no fence since.
+    is_unread: bool,
     /// The highest certificate in its log. The proof of the first epoch's end counts as one for [`SECOND_EPOCH`].
     certified: Window,
     /// For each epoch, the last window in which any of its lives has voted, and the last with a vote that its log lacks.
@@ -57,6 +60,8 @@ enum Flaw {
     ResumesFromASuffixFence,
     CountsAnswersOfStarters,
     PassesASuffixFenceWithALog,
+    PassesASuffixFenceAfterAFailedRead,
+    LeapWritesDownAFailedRead,
 }
 
 #[derive(Debug, PartialEq, Eq)]
@@ -73,6 +78,8 @@ struct Model {
     honest: [Stake; 3],
     /// The first so many restart, and lose their disks, again and again. A restart of another would only withhold its answer.
     failing: usize,
+    /// Whether they also have starts that cannot read the log.
+    reads_fail: bool,
     /// How many windows a validator may skip ahead.
     ahead: Window,
     flaw: Option<Flaw>,
@@ -98,6 +105,7 @@ impl Model {
             life: Life::Starting { fence: None },
             disk: Disk::Vouched,
             complete_from: Some(1),
+            is_unread: false,
             certified: 0,
             voted: [0; 2],
             lost: [0; 2],
@@ -106,7 +114,7 @@ impl Model {
         while let Some(nodes) = stack.pop() {
             for (k, &node) in nodes.iter().enumerate() {
                 self.judge(node).filter(|it| sought.contains(it)).map_or(Ok(()), Err)?;
-                let faults = if k < self.failing { faults(node) } else { Vec::new() };
+                let faults = if k < self.failing { faults(node, self.reads_fail) } else { Vec::new() };
                 for step in self.steps(&nodes, node).into_iter().chain(faults) {
                     let mut next = nodes;
                     next[k] = step;
@@ -184,15 +192,21 @@ impl Model {
             }
         };
         let log = self.log_in(node, if self.has(Flaw::ResumesFromASuffixFence) { 0 } else { number });
-        let trusted_unless = |flaw| log.filter(|_| node.disk == Disk::Vouched || self.has(flaw));
+        let trusted_unless =
+            |flaw| log.filter(|_| !node.is_unread && (node.disk == Disk::Vouched || self.has(flaw)));
         next.extend(trusted_unless(Flaw::ResumesOnAnswersAlone).map(|from| self.resume(node, from)));
         next.extend((node.disk == Disk::Rebooted).then_some(Node { disk: Disk::Vouched, ..node }));
         next.push(Node { life: Life::Starting { fence: fence.or(self.lowest_fence(nodes, node)) }, ..node });
-        let keeps_log = log.is_some() && number == 0 && !self.has(Flaw::PassesASuffixFenceWithALog);
+        if node.is_unread && self.has(Flaw::LeapWritesDownAFailedRead) {
+            next.push(Node { complete_from: None, ..node });
+        }
+        let is_careless = self.has(Flaw::PassesASuffixFenceWithALog)
+            || (node.is_unread && self.has(Flaw::PassesASuffixFenceAfterAFailedRead));
+        let keeps_log = log.is_some() && number == 0 && !is_careless;
         if let Some(fence) = fence.filter(|&it| it <= highest + 1 && !(keeps_log && it > self.boundary())) {
             // A trusted log stays complete from where it was only if the next epoch is known, which it may or may not be.
             for complete_from in [trusted_unless(Flaw::FenceVouchesForTheLogBeforeIt), Some(fence)] {
-                let node = Node { complete_from: complete_from.or(Some(fence)), ..node };
+                let node = Node { complete_from: complete_from.or(Some(fence)), is_unread: false, ..node };
                 next.push(self.vote(node, fence, node.certified.max(fence - 1)));
             }
         }
@@ -216,12 +230,13 @@ impl Model {
     }
 }
 
-/// A kill, a reboot, and the worst disks: an empty one, one fresh from `init`, and one that lacks only its votes.
-fn faults(node: Node) -> Vec<Node> {
-    let killed = Node { life: Life::Starting { fence: None }, ..node };
+/// A kill, a failed read, a reboot, and the worst disks: an empty one, one fresh from `init`, and one that lacks only its votes.
+fn faults(node: Node, reads_fail: bool) -> Vec<Node> {
+    let killed = Node { life: Life::Starting { fence: None }, is_unread: false, ..node };
     let restored = Node { disk: Disk::Restored, lost: node.voted, ..killed };
     vec![
         killed,
+        Node { is_unread: reads_fail, ..killed },
         Node { disk: if node.disk == Disk::Vouched { Disk::Rebooted } else { node.disk }, ..killed },
         Node { complete_from: None, certified: 0, ..restored },
         Node { complete_from: Some(1), certified: 0, ..restored },
@@ -229,7 +244,7 @@ fn faults(node: Node) -> Vec<Node> {
     ]
 }
 
-const SMALL: Model = Model { honest: [2, 39, 40], failing: 1, ahead: 0, flaw: None };
+const SMALL: Model = Model { honest: [2, 39, 40], failing: 1, reads_fail: false, ahead: 0, flaw: None };
 
 #[test]
 fn nobody_votes_twice_and_every_intact_log_resumes_across_restarts_and_a_boundary() {
@@ -269,6 +284,19 @@ fn a_validator_votes_twice_without_any_one_part_of_the_resume_rule() {
 fn an_intact_log_cannot_resume_once_it_has_passed_a_fence_among_the_suffix_blocks() {
     let flaw = Some(Flaw::PassesASuffixFenceWithALog);
     assert_eq!(Model { flaw, ..SMALL }.search(&[CannotResume]), Err(CannotResume));
+}
+
+#[test]
+fn an_intact_log_resumes_after_a_failed_read_unless_that_is_taken_for_its_loss() {
+    let model = Model { honest: [20, 20, 41], reads_fail: true, ..SMALL };
+    assert_eq!(model.search(&[VotesTwice, CannotResume]), Ok(()));
+    for flaw in [Flaw::PassesASuffixFenceAfterAFailedRead, Flaw::LeapWritesDownAFailedRead] {
+        assert_eq!(
+            Model { flaw: Some(flaw), ..model }.search(&[CannotResume]),
+            Err(CannotResume),
+            "{flaw:?}"
+        );
+    }
 }
 
 #[test]
