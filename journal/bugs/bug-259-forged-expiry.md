@@ -9,3 +9,5 @@
 **The test.** `a_certified_block_that_is_no_ancestor_of_the_last_proves_no_expiry`, its TypeScript twin, and `a_stream_of_blocks_does_not_pass_from_a_forged_block_to_a_true_one` failed before.
 
 **The cost.** A stream that has given a forged block fails from then on.
+
+**Tested again.** One second of `busy` at the honest nodes still gave a false expiry. [Bug 264](bug-264-retired-keys-forge.md#the-fix-tested-again) has the cause and the fix.

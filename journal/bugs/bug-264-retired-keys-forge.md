@@ -23,3 +23,20 @@ Two histories can share the genesis and every epoch's hash, and differ in one bl
 | Tie the block by hash to the present committee's | That takes every header since, 216,000 for each day |
 | Have each change commit to a Merkle root of its epoch's blocks | It needs a new protocol, and a saved receipt would lack its path |
 | Fail unless a majority of the nodes has the block | A client whose other nodes have left could read nothing old |
+
+## The fix, tested again
+
+A second model that wrote none of the clients broke it in four ways. The tests below failed before. Those of Rust are in `following/epochs/cross_checks.rs` and `liars/freshness.rs`, and TypeScript's twins are in `learning.test.ts`.
+
+**One second of `busy` let a forgery pass,** as a receipt or an expiry. A node that failed abstained at once, so the forger won by one to none. Now it is asked again until the nine slots are over, and one that was `busy` and never voted counts against the block. The survey of epochs also waits for a `busy` node.
+The tests are `a_node_that_fails_for_a_moment_…`, `nodes_that_stay_busy_…` and `a_node_that_is_busy_for_a_moment_…`. The cost: a liar among two nodes can withhold old blocks by saying `busy`.
+We did not count `catching_up` against the block, for one cut-off node of two would then stop every payment while a change is pending. Nor does the survey wait for a refused connection, which would cost every run 3.6 s beside a dead node. `retired_keys_forge_no_receipt_for_a_client_whose_honest_nodes_are_down` is expected to fail.
+
+**One slow moment switched the check off for 36 s.** The client left silent nodes out, to spare its streams. Now a single receipt or expiry always waits. A stream, a statement or a batch keeps its own list of nodes that are down, asks them in the background, and waits again once one answers.
+The test is `a_node_that_was_silent_once_…`. The cost: with half the nodes down, each old receipt takes 3.6 s more, and so does each new one while a change of committee is pending.
+
+**A follower stored a forged block, and could never start again.** It had its own copy of `complete`, without the check. Both now use `CrossCheck`. A source that is known to be below the block is not asked, or two followers would wait for each other.
+The test is `a_follower_stores_no_block_of_retired_keys_…`. The cost: one small request to each other source for each block of an earlier committee.
+
+**A silent node of two made a paid transfer undecided,** with a timeout under 3.6 s. The survey of epochs held the receipt, whatever time the call had. Now it runs by itself, and the receipt of a transfer that the call has sent waits half the timeout at most. In Rust it begins when signing is slow, so the waits overlap.
+The test is `a_silent_node_does_not_keep_a_receipt_back_…`. The cost: a timeout under 7.2 s gives slow nodes less time to show a change. Expiries and look-ups still wait in full.

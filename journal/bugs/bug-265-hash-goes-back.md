@@ -9,3 +9,5 @@
 **The test.** "a proof of an earlier epoch does not move the kept hash back" failed before.
 
 **The cost.** None.
+
+**Tested again.** A second model found that a second client of one chain moved the hash back, for each client knew only its own progress. The latest kept epoch now goes with the chain. "a second client of one chain does not move the kept hash back" failed before.

@@ -12,4 +12,4 @@
 
 **A wrong guess.** The plan was to set it in `add_epoch`. But validators use that too, so retired keys could have stopped the chain. A validator that asks sources calls `outlive_rivals`.
 
-**What remains.** A folder in which no file can be made remembers nothing. Rust's bare `Chain::extend` only returns the error.
+**What remains.** A folder in which no file can be made remembers nothing, so `a_rival_change_stops_later_readers_…` is expected to fail. Rust's bare `Chain::extend` only returns the error.

@@ -11,3 +11,6 @@
 **The cost.** A long stall allows no quote.
 
 **Two failed attempts.** TypeScript first asked again only if the block was not dated now. Its test passed, and the real balancer still gave 1, for there the barrier came first and its block was new. The next try failed there too: the request for the change then reached the stale node, whose empty page passed for an answer. Rust had the same hole. A status now counts only once the change that it tells of has come. The tests cover all three.
+
+**Tested again.** A second model found that `pay --dry-run` still quoted the old fee, in 2 of 200 calls. It went by the epochs that reading a balance had happened to bring. It now calls `balance_to_spend`, which fails unless they are current. `a_dry_run_quotes_no_fee_while_…` failed before.
+An older test needed a dry run to pass though every status was stale, which is this bug. Its `stale_proxy` now gives a current status between a barrier and its balance, and nowhere else.

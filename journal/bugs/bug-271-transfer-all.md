@@ -11,3 +11,8 @@
 **The cost.** It fails while half its nodes are down, and can expire just before a change of the fee.
 
 **What remains.** The ledger credits the fee account with its own fee, so no transfer can empty it. We first refused it, but that broke a sweep of fees that works today. It now says what it keeps, and `a_transfer_of_everything_empties_the_fee_account` is expected to fail.
+
+**The fix broke the sweep of a busy account.** A second model found that 16 of 16 failed, because nodes at different distances gave the balances of different blocks. It now takes a balance that a majority reaches and a majority does not exceed, and reads again for nine slots until there is one. `nodes_that_see_a_moving_balance_…` failed before.
+The highest balance that a majority reaches would have let a liar choose the amount while the third node is down.
+
+**It could mint.** By that model's reading, a sweep by the coming issuer could take effect after the boundary. Held up by a proxy, one minted 500 on the release. It now expires before. `a_transfer_of_everything_expires_before_its_sender_becomes_the_issuer` failed before.

@@ -10,4 +10,6 @@
 
 **The cost.** None.
 
-**What remains.** The balance that `transfer --all` reads is not under `--timeout`.
+**Later.** The balance that `transfer --all` reads now shares the height's deadline. `the_timeout_bounds_the_balance_…` failed before. [Bug 264](bug-264-retired-keys-forge.md#the-fix-tested-again) tells of a wait that made short timeouts fail.
+
+**What remains.** A timeout under 4 s does not bound signing, so `a_timeout_of_a_second_…` is expected to fail.

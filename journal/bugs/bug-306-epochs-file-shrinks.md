@@ -10,4 +10,4 @@
 
 **The cost.** None.
 
-**What remains.** Other commands do not notice a damaged earlier signature. They do not use it.
+**What remains.** Other commands do not notice a damaged earlier signature. They do not use it. `a_damaged_earlier_signature_…` is expected to fail.

@@ -9,6 +9,7 @@ import { REFUSALS } from "./failover.js";
 import { Hash, Receipt, type BlockId, type FinalityProof, type Transfer } from "./formats.js";
 import type { Api, Json } from "./http.js";
 import { checkInclusion, growLevels, pathIn } from "./merkle.js";
+import type { Outages } from "./objections.js";
 import { inTurns } from "./steps.js";
 import { ABRIDGED, type Stretches } from "./stretches.js";
 import type { Tip } from "./tip.js";
@@ -34,6 +35,7 @@ export class Batch {
   readonly #reasons = new Map<Hash, Reason>();
   /** For each failure of a whole offer, what that node said of each transfer. */
   readonly #codes = new WeakMap<Error, Map<Hash, string>>();
+  readonly #outages: Outages = new Map();
 
   constructor(
     readonly stretches: Stretches,
@@ -81,9 +83,9 @@ export class Batch {
     if (!ids.length) return;
     for await (const line of api.sparing().stream(`/v1/transfers/stream?${ABRIDGED}`, [...this.#open.values()])) {
       if (line.type === "block") {
-        await this.tip.refreshEpochs();
+        if (!proofs.size) await this.tip.refreshEpochsInTime();
         const proof = await inTurns(
-          checkProof(this.#chain, await this.stretches.complete(api, line.proof)),
+          checkProof(this.#chain, await this.stretches.complete(api, line.proof, this.#outages)),
           api.signal,
         );
         this.tip.note(proof.header);
@@ -147,7 +149,8 @@ export class Batch {
 
   /** Gives the block's parent. */
   async #searchBlock(api: Api, height: number, named?: BlockId): Promise<BlockId> {
-    const answer = await this.stretches.block(api, height);
+    // Every expiry rests on the block that no child names.
+    const answer = await this.stretches.block(api, height, named && this.#outages);
     const { proof, transfers } = await inTurns(checkBlock(this.#chain, height, answer), api.signal);
     if (named) ensureAncestor(this.#chain.blockId(proof.header), named);
     const senders = new Set(Array.from(this.#open.values(), (it) => it.payment.sender));

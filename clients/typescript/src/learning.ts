@@ -13,6 +13,9 @@ import { inTurns, type Steps } from "./steps.js";
 /** The most that is held unchecked on the way to a trusted hash: a change a day for twenty years. */
 const MOST_UNCHECKED_BYTES = 16 << 20;
 
+/** The latest epoch that any client of a chain has trusted or seen begin. They may all save their hashes in one place. */
+const latestKept = new WeakMap<Chain, number>();
+
 export class Epochs {
   readonly #trusted: Hash;
   readonly #onEpoch: Options["onEpoch"];
@@ -27,6 +30,14 @@ export class Epochs {
   ) {
     this.#trusted = Hash.read(trustedHash);
     this.#onEpoch = onEpoch;
+    this.#keep(0);
+  }
+
+  /** Gives the latest epoch whose hash is kept, now that this one's may be. */
+  #keep(number: number): number {
+    const latest = Math.max(number, this.#trustedEpoch?.number ?? 0, latestKept.get(this.chain) ?? 0);
+    if (this.#onEpoch) latestKept.set(this.chain, latest);
+    return latest;
   }
 
   /** Nothing below this height is current, and retired keys may have forged it. */
@@ -41,7 +52,7 @@ export class Epochs {
     if (number <= this.#begun) return;
     this.#begun = number;
     // The hash that the caller keeps must only move on.
-    if (number < (this.#trustedEpoch?.number ?? Infinity)) return;
+    if (!this.#trustedEpoch || number < this.#keep(number)) return;
     // Apart from this call, so that what it throws is not taken for a node's failure.
     if (this.#onEpoch) queueMicrotask(() => this.#onEpoch!(epochsFile(this.chain), hash));
   }

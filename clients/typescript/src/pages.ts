@@ -6,6 +6,7 @@ import { sleep } from "./deadline.js";
 import { hasCode, Invalid, Problem, Unanswered } from "./errors.js";
 import type { Api } from "./http.js";
 import { blocksPassed, checkStatement, lastTouched, lastWhole, type Statement } from "./statement.js";
+import type { Outages } from "./objections.js";
 import { inTurns } from "./steps.js";
 import { ABRIDGED, type Stretches } from "./stretches.js";
 import { ensureReached, type Tip } from "./tip.js";
@@ -17,6 +18,8 @@ const NO_STATEMENTS = "keeps no statements, as validators do not; ask a node tha
 
 /** One account's pages. */
 export class Pages {
+  readonly #outages: Outages = new Map();
+
   constructor(
     readonly stretches: Stretches,
     readonly tip: Tip,
@@ -107,7 +110,7 @@ export class Pages {
       });
     const transfers = items(page.transfers);
     if (transfers.length) await this.tip.refreshEpochs();
-    if (transfers.length) transfers.push(await this.stretches.completeReceipt(api, transfers.pop()));
+    if (transfers.length) transfers.push(await this.stretches.completeReceipt(api, transfers.pop(), this.#outages));
     const checked = await inTurns(
       checkStatement(this.tip.chain, this.address, from, { ...page, transfers }),
       api.signal,
@@ -116,7 +119,7 @@ export class Pages {
       checked.transfers.map(({ block }) => [this.tip.chain.blockId(block.header).hash, block]),
     ).values();
     const crossCheck = async () => {
-      for (const block of blocks) await this.stretches.crossCheck(api, block);
+      for (const block of blocks) await this.stretches.crossCheck(api, block, this.#outages);
     };
     await Promise.all(Array.from({ length: CROSS_CHECKS_AT_ONCE }, crossCheck));
     return checked;

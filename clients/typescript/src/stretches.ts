@@ -9,6 +9,7 @@ import type { Validators } from "./failover.js";
 import { Header, type FinalityProof } from "./formats.js";
 import type { Api } from "./http.js";
 import type { Epochs } from "./learning.js";
+import { hearObjections, type Outages } from "./objections.js";
 import { inTurns } from "./steps.js";
 import { checkAncestors, checkProof, claimedFinal, outline } from "./verify.js";
 
@@ -17,8 +18,6 @@ export const ABRIDGED = "descendants=128";
 /** So many come in a page, which is 1.8 MB. */
 const PAGE = 4096;
 const BUSY_PAUSE_MS = 250;
-/** A node that was waited for in vain is left out for so many such waits, or it would hold up every block. */
-const SILENT_WAITS = 10;
 
 /** If `proof` leaves descendants out, the height of its block, and the unchecked proof of its last descendant. */
 export function gapIn(proof: unknown): { height: number; end: unknown } | undefined {
@@ -43,8 +42,6 @@ async function pageFrom(api: Api, height: number): Promise<unknown> {
 export class Stretches {
   /** The last proof that had to be fetched. It proves every later block of its stretch too. */
   #kept?: FinalityProof;
-  /** By URL, until when a node is left out of `crossCheck`. */
-  readonly #silentUntil = new Map<string, number>();
 
   constructor(
     readonly chain: Chain,
@@ -56,43 +53,33 @@ export class Stretches {
    * The `proof` that `api` sent, or if that has a gap, the whole proof of the same height. The caller must still check
    * it. The others are asked too, so a liar can keep us reading headers only while no honest one answers.
    */
-  async complete(api: Api, proof: unknown): Promise<unknown> {
+  async complete(api: Api, proof: unknown, outages?: Outages): Promise<unknown> {
     await this.epochs.cover(api, proof);
     const whole = await this.#fill(api, proof);
-    await this.crossCheck(api, whole);
+    await this.crossCheck(api, whole, outages);
     return whole;
   }
 
   /**
    * Retired keys can certify any block of their own time. So a block that the latest committee has not certified is
-   * put to the other nodes, and more must have it than can prove another at its height.
+   * put to the other nodes, and more must have it than can prove another at its height. Only a stream has `outages`.
    */
-  async crossCheck(source: Api, proof: unknown): Promise<void> {
+  async crossCheck(source: Api, proof: unknown, outages: Outages = new Map()): Promise<void> {
     const { chain, validators } = this;
     const { header, finality } = outline(proof);
     const isLatest =
       chain.epochAt(claimedFinal(finality).block.slot).committee.id === chain.epochs.at(-1)!.committee.id;
     if (isLatest || validators.count === 1) return;
-    const [id, votes, waiting] = [chain.blockId(header), new Map([[source.url, true]]), new Set<string>()];
+    const [id, path] = [chain.blockId(header), `/v1/blocks/${header.height}?transfers=false&${ABRIDGED}`];
+    const isSame = (other: FinalityProof) => sameBlock(chain.blockId(other.header), id);
     const vote = async (api: Api) => {
-      const told = await api.request(`/v1/blocks/${header.height}?transfers=false&${ABRIDGED}`);
-      const isSame = (other: FinalityProof) => sameBlock(chain.blockId(other.header), id);
-      votes.set(api.url, isSame(outline(told.proof)) || isSame(await this.#fetch(api, header.height)));
+      const told = await api.request(path).catch((error) => {
+        if (!hasCode(error, ["not_found"])) throw error;
+        return api.since(header.height).request(path);
+      });
+      return isSame(outline(told.proof)) || isSame(await this.#fetch(api, header.height, told.proof));
     };
-    const question = async (api: Api, endIn: (ms: number) => void) => {
-      endIn(validators.objectionMs);
-      if (!votes.has(api.url) && performance.now() >= (this.#silentUntil.get(api.url) ?? 0)) {
-        waiting.add(api.url);
-        await vote(api).finally(() => api.signal?.aborted || waiting.delete(api.url));
-      }
-      if (!votes.get(api.url)) throw new Error("it does not have that block");
-    };
-    if (!(await validators.quietFork().survey(question, source.signal)))
-      for (const url of waiting) this.#silentUntil.set(url, performance.now() + SILENT_WAITS * validators.objectionMs);
-    const ayes = [...votes.values()].filter(Boolean).length;
-    // Which of them lies is not known, so this is no `Invalid`.
-    if (2 * ayes <= votes.size)
-      throw new Error("another node proves another block at that height: retired keys have leaked");
+    await hearObjections(validators, source, vote, outages);
   }
 
   async #fill(api: Api, proof: unknown): Promise<unknown> {
@@ -105,15 +92,15 @@ export class Stretches {
   }
 
   /** Likewise for a receipt. */
-  async completeReceipt(api: Api, receipt: unknown): Promise<unknown> {
+  async completeReceipt(api: Api, receipt: unknown, outages?: Outages): Promise<unknown> {
     const fields = readObject(receipt);
-    return { ...fields, block: await this.complete(api, fields.block) };
+    return { ...fields, block: await this.complete(api, fields.block, outages) };
   }
 
   /** The unchecked block at `height`, with its whole proof. */
-  async block(api: Api, height: number): Promise<unknown> {
+  async block(api: Api, height: number, outages?: Outages): Promise<unknown> {
     const answer = await api.sparing().request(`/v1/blocks/${height}?${ABRIDGED}`);
-    return { ...answer, proof: await this.complete(api, answer.proof) };
+    return { ...answer, proof: await this.complete(api, answer.proof, outages) };
   }
 
   #fromKept(height: number): FinalityProof | undefined {
@@ -125,12 +112,12 @@ export class Stretches {
   }
 
   /** From the certificates backwards, so that a liar can make us hold only true headers. */
-  async #fetch(api: Api, height: number): Promise<FinalityProof> {
+  async #fetch(api: Api, height: number, told?: unknown): Promise<FinalityProof> {
     const check = (proof: unknown) =>
       this.epochs.cover(api, proof).then(() => inTurns(checkProof(this.chain, proof), api.signal));
     // Each header is followed by its parent.
     const backwards = ({ header, descendants }: FinalityProof) => [header, ...descendants].reverse();
-    const first = await pageFrom(api, height);
+    const first = told && !gapIn(told) ? told : await pageFrom(api, height);
     let end = await check(gapIn(first)?.end ?? first);
     let headers = backwards(end);
     for (let lowest = end.header; lowest.height > height; lowest = headers.at(-1)!) {

@@ -2,13 +2,14 @@
 
 import { epochOf, type Chain } from "./chain.js";
 import { u64 } from "./codec.js";
-import { sleep, Turns } from "./deadline.js";
+import { Deadline, sleep, Turns } from "./deadline.js";
 import { boundaryAfter } from "./epochs.js";
 import { ensure, hasCode, Problem } from "./errors.js";
 import type { Validators } from "./failover.js";
 import type { Header } from "./formats.js";
 import type { Api } from "./http.js";
 import type { Epochs } from "./learning.js";
+import { pauseAfter } from "./objections.js";
 import { inTurns } from "./steps.js";
 import { ABRIDGED, gapIn } from "./stretches.js";
 import { checkProof } from "./verify.js";
@@ -86,11 +87,25 @@ export class Tip {
       const done = this.validators.quietFork().survey(async (api, endIn) => {
         const { objectionMs, options } = this.validators;
         endIn(options.till ? Math.min(objectionMs, MOST_TILL_WAIT_MS) : objectionMs);
-        await this.epochs.onStatus(api, await api.request("/v1/status"));
+        // One that is busy counts as slow.
+        for (;;) {
+          try {
+            return await this.epochs.onStatus(api, await api.request("/v1/status"));
+          } catch (error) {
+            if (!hasCode(error, ["busy"])) throw error;
+            await pauseAfter(error, this.validators, api.signal);
+          }
+        }
       });
       this.#surveyed = { at: performance.now(), done };
     }
     await this.#surveyed.done;
+  }
+
+  /** The same for the receipt of a transfer that this call has sent, which a silent node must not keep until time is up. */
+  async refreshEpochsInTime(): Promise<void> {
+    const half = new Deadline(this.validators.options.timeoutMs / 2);
+    await Promise.race([this.refreshEpochs(), sleep(Infinity, half.signal)]).finally(() => half.abort());
   }
 
   /** An answer with no proof does not show which chain it is about. */

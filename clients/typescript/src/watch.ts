@@ -6,6 +6,7 @@ import { Address, Hash, Included, type Receipt } from "./formats.js";
 import type { Api, Json } from "./http.js";
 import { checkInclusion, sharedNodes } from "./merkle.js";
 import { order, type Statement } from "./statement.js";
+import type { Outages } from "./objections.js";
 import { inTurns, type Steps } from "./steps.js";
 import { ABRIDGED, type Stretches } from "./stretches.js";
 import type { Tip } from "./tip.js";
@@ -32,6 +33,7 @@ export function* readAddresses(given: Iterable<string>): Steps<Set<Address>> {
 export class Watchlist {
   /** By URL, so that no liar's id is asked of another. */
   readonly #ids = new Map<string, Hash>();
+  readonly #outages: Outages = new Map();
 
   constructor(
     readonly stretches: Stretches,
@@ -45,7 +47,7 @@ export class Watchlist {
     const question = async (api: Api) => {
       const page = await this.#fetch(api.sparing().inBackground(), from);
       await this.tip.refreshEpochs();
-      const block = await this.stretches.complete(api, page.block);
+      const block = await this.stretches.complete(api, page.block, this.#outages);
       return inTurns(this.#check(from, { ...page, block }), api.signal);
     };
     return this.tip.validators.ask(question, signal);

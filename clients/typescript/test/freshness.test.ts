@@ -243,8 +243,11 @@ const proving =
 test("one node of three cannot make an old snapshot the current one", async (context) => {
   const nodes = [nodeAt(60, false), nodeAt(60, false), proving(() => [200, listed.input.proof])];
   const apis = await Promise.all(nodes.map((node) => balancer(context, [node])));
-  await assert.rejects(new Client(chain, apis, { timeoutMs: 2_000 }).provenBalance(listed.input.address), {
-    name: "Unanswered",
+  // Each failure costs a pause, so the liar has long answered by the last.
+  const [end, refusals] = [new AbortController(), [] as Error[]];
+  const onFailure = (_: string, failure: Error) => refusals.push(failure) === 20 && end.abort(failure);
+  await assert.rejects(new Client(chain, apis, { onFailure }).provenBalance(listed.input.address, end.signal), {
+    code: "catching_up",
   });
 });
 

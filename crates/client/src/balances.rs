@@ -2,6 +2,7 @@
 
 use std::time::Duration;
 
+use parking_lot::Mutex;
 use tidewater_api::{Account, Code, MoneyStatus};
 use tidewater_chain::{Address, BalanceProof, Height, ProofError};
 use tokio::time::{Instant, sleep};
@@ -14,30 +15,40 @@ impl Client {
     /// Unless that validator lies, it reflects every transfer that was final before the call, whoever made it: the validator
     /// must first pass a read barrier. One that is cut off cannot, so if all are, the answer is an error.
     pub async fn balance(&self, address: &Address) -> Result<Account, Error> {
+        self.current_balance(address, false).await
+    }
+
+    /// Like [`Self::balance`], for one who goes on to the fee. It fails unless [`Self::chain`] then has the pending changes.
+    pub async fn balance_to_spend(&self, address: &Address) -> Result<Account, Error> {
+        self.current_balance(address, true).await
+    }
+
+    async fn current_balance(&self, address: &Address, needs_epochs: bool) -> Result<Account, Error> {
         let answer = self.roster.ask(&self.timing, |validator| async {
             let (status, barrier) = (self.serving(validator).await?, self.barrier(validator).await?);
-            // The balance is right without this, but its caller may go on to the fee.
-            let _ = self.renew_status(validator, &status, barrier).await;
+            // The balance itself is right without this.
+            if let (Err(fault), true) = (self.renew_status(validator, &status, barrier).await, needs_epochs) {
+                return Err(fault);
+            }
             self.balance_from(validator, address, barrier).await
         });
         answer.await.map_err(Error::Unanswered)
     }
 
-    /// Like [`Self::balance`], on the word of more than half of the validators. Its height is proven to have been reached.
+    /// Like [`Self::balance`], on the word of more than half of the validators: the median, if it moves as they are asked.
+    /// Its height is proven to have been reached.
     pub async fn agreed_balance(&self, address: &Address) -> Result<Account, Error> {
+        let current = &Mutex::new(Vec::new());
         let question = |validator| async move {
-            let (status, barrier) = (self.serving(validator).await?, self.barrier(validator).await?);
-            self.reach(validator, barrier).await?;
-            self.renew_status(validator, &status, barrier).await?;
+            if !current.lock().contains(&validator) {
+                let (status, barrier) = (self.serving(validator).await?, self.barrier(validator).await?);
+                self.reach(validator, barrier).await?;
+                self.renew_status(validator, &status, barrier).await?;
+                current.lock().push(validator);
+            }
             Ok(self.balance_from(validator, address, 0).await?.balance)
         };
-        let mut answer = self.roster.majority(&self.timing, question).await;
-        // A block may have changed the balance between two honest answers.
-        if answer.as_ref().is_err_and(|faults| {
-            self.roster.is_majority(faults.iter().filter(|it| it.1 == Fault::Outnumbered).count())
-        }) {
-            answer = self.roster.majority(&self.timing, question).await;
-        }
+        let answer = self.roster.median(&self.timing, question).await;
         Ok(Account {
             address: *address,
             balance: answer.map_err(Error::Unanswered)?,
@@ -111,7 +122,7 @@ impl Client {
     pub async fn proven_balance(&self, address: &Address) -> Result<(u64, BalanceProof), Error> {
         let question = |validator| self.pass_barrier(validator);
         let began = Instant::now();
-        let passed = self.roster.majority(&self.timing, question).await;
+        let passed = self.roster.median(&self.timing, question).await;
         self.check_no_rival().and(passed.map_err(Error::Unanswered))?;
         let current = self.floor.get();
         // The floor falls if retired keys turn out to have raised it.

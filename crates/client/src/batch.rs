@@ -113,11 +113,14 @@ impl Client {
         }
         let mut events = validator.submit_batch(&sent).await?;
         let (mut receipts, mut codes) = (Receipts::new(self.verifier.clone()), HashMap::new());
+        let (client, mut is_surveyed) = (self.for_stream(), false);
         while let Some(event) = events.next().await? {
             match event {
                 StreamEvent::Block { mut proof } => {
-                    self.refresh_epochs().await;
-                    self.complete(validator, std::sync::Arc::make_mut(&mut proof)).await?;
+                    if !std::mem::replace(&mut is_surveyed, true) {
+                        self.refresh_epochs_in_time().await;
+                    }
+                    client.complete(validator, std::sync::Arc::make_mut(&mut proof)).await?;
                     receipts.add_block(proof.clone())?;
                     self.on_final(proof.header.height);
                 }

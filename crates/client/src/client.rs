@@ -7,9 +7,9 @@ use tidewater_api::{FinalBlock, SlotStatus, TransferStatus};
 use tidewater_chain::{
     Chain, Evidence, FinalityProof, Height, Receipt, Slot, SlotOutcome, TransferId, ValidatorId, Verifier,
 };
-use tokio::time::{Instant, timeout};
 
-use crate::cross_check::Silent;
+use crate::cross_check::Outages;
+use crate::epoch_survey::Survey;
 use crate::failover::{Heard, Roster, optional, until};
 use crate::heights::Floor;
 use crate::stretches::has_gap;
@@ -34,6 +34,11 @@ impl Timing {
         Self { patience, request: patience * 8, submit: patience * 100 }
     }
 
+    /// How long slow nodes are given to contradict what retired keys may have signed: nine slots by default.
+    pub fn objection_wait(&self) -> Duration {
+        self.patience * 3
+    }
+
     /// Nine slots by default. A till that waited longer for silent validators could not have its no within ten seconds.
     pub(crate) fn till_wait(&self) -> Duration {
         self.request / 8 * 3
@@ -46,9 +51,10 @@ impl Timing {
 pub struct Client {
     pub(crate) verifier: Arc<CachingVerifier>,
     pub(crate) epochs: Arc<Epochs>,
-    /// When all validators were last asked for their epochs.
-    pub(crate) surveyed_at: Arc<tokio::sync::Mutex<Option<Instant>>>,
-    pub(crate) silent: Arc<Silent>,
+    /// The last time that all validators were asked for their epochs.
+    pub(crate) survey: Arc<parking_lot::Mutex<Option<Survey>>>,
+    /// Only a stream's client has them.
+    pub(crate) outages: Option<Outages>,
     pub(crate) roster: Arc<Roster>,
     /// The highest block that is proven final.
     pub(crate) floor: Arc<Floor>,
@@ -71,8 +77,8 @@ impl Client {
             verifier: Arc::new(CachingVerifier::new(chain.clone())),
             roster: Arc::new(Roster::new(chain.clone(), validators)),
             floor: Floor::new(chain).into(),
-            surveyed_at: Arc::default(),
-            silent: Arc::default(),
+            survey: Arc::default(),
+            outages: None,
             timing,
             at_till: false,
         }
@@ -98,31 +104,6 @@ impl Client {
     /// The chain.
     pub fn chain(&self) -> &Chain {
         self.verifier.chain()
-    }
-
-    /// Gives [`Self::chain`] every epoch that a majority of the validators knows, even one that has yet to begin. Other calls fetch
-    /// what they need by themselves.
-    pub async fn sync_epochs(&self) -> Result<(), Error> {
-        let question = async |validator: &Endpoint| self.status_from(validator).await.map(drop);
-        let wait = |answers: &[&()]| match answers.len() {
-            count if self.roster.is_majority(count) => Some(Duration::ZERO),
-            count => (count > 0).then_some(self.objection_wait()),
-        };
-        self.roster.survey(&self.timing, &question, wait).await.map(drop).map_err(Error::Unanswered)
-    }
-
-    /// Comes before one validator's proof is believed. One with retired keys would hide their retirement, so all are asked
-    /// twice in the time that a change takes.
-    pub(crate) async fn refresh_epochs(&self) {
-        let interval = self.chain().slot_time() * (self.chain().activation_delay() / 2) as u32;
-        let is_due =
-            |last: Option<Instant>| self.roster.len() > 1 && last.is_none_or(|it| it.elapsed() > interval);
-        // The holder may be a stream that nobody polls.
-        let mut last = timeout(self.timing.patience * 2, self.surveyed_at.lock()).await;
-        if is_due(last.as_deref().ok().copied().flatten()) {
-            let _ = timeout(self.objection_wait(), Box::pin(self.sync_epochs())).await;
-            last.iter_mut().for_each(|last| **last = Some(Instant::now()));
-        }
     }
 
     /// Comes after all were asked at once, for a slow one may have shown a rival of what a quick one had proven.
@@ -157,7 +138,7 @@ impl Client {
                 let wanted = self.barrier(validator).await?.max(self.floor.get());
                 answer = self.timing.persist_slowly(|| look_up(validator.clone().since(wanted))).await;
             }
-            self.check_receipt(validator, id, answer?).await
+            self.check_receipt(validator, id, answer?, self.refresh_epochs()).await
         };
         optional(self.roster.ask(&self.timing, question).await)
     }
@@ -194,7 +175,7 @@ impl Client {
 
     /// Every final block from height `from` on, each once and in order. The first block has height 1.
     pub fn blocks(&self, from: Height) -> Blocks {
-        Blocks::new(self.clone(), from)
+        Blocks::new(self.for_stream(), from)
     }
 
     /// The evidence that one validator has kept, each piece with the validator that it convicts.
@@ -214,12 +195,13 @@ impl Client {
         validator: &Endpoint,
         id: &TransferId,
         answer: TransferStatus,
+        survey: impl Future<Output = ()>,
     ) -> Result<Receipt, Fault> {
         let TransferStatus::Final { mut receipt, .. } = answer else { return Err(Fault::Absent) };
         if receipt.transfer.id(&self.chain().id()) != *id {
             return Err(Fault::Wrong("the receipt is for another transfer"));
         }
-        self.refresh_epochs().await;
+        survey.await;
         self.complete(validator, &mut receipt.block).await?;
         receipt.verify(&*self.verifier)?;
         self.on_final(receipt.block.header.height);
@@ -244,7 +226,7 @@ impl Client {
         let own = roster.preferred();
         let question = async |validator: &Endpoint| {
             let abridged = Stretches::abridged(validator, height, false).await?.proof;
-            self.whole_proof(validator, height, abridged).await
+            self.checker().whole_proof(validator, height, abridged).await
         };
         *proof = tokio::select! {
             biased;
@@ -252,18 +234,6 @@ impl Client {
             () = until(&heard, |heard| roster.all_in(heard)) => return Err(heard.borrow()[&own].clone()),
         };
         Ok(())
-    }
-
-    /// The checked proof of the block at `height`, from the `abridged` one of `validator` and from no other.
-    pub(crate) async fn whole_proof(
-        &self,
-        validator: &Endpoint,
-        height: Height,
-        abridged: FinalityProof,
-    ) -> Result<FinalityProof, Fault> {
-        self.epochs.cover(validator, &abridged).await?;
-        let whole = self.roster.stretches.fill(validator, &*self.verifier, height, abridged).await?;
-        check_proof(&whole, height, &*self.verifier).map(|()| whole)
     }
 
     pub(crate) async fn block_from(

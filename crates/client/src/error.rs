@@ -68,6 +68,9 @@ pub enum Fault {
     /// Its block is certified by a committee that has been replaced, and so is another at that height.
     #[error("has a block that other nodes contradict: keys of a retired committee have leaked")]
     Contradicted,
+    /// Its block is certified by a committee that has been replaced, and the nodes that could confirm it are busy.
+    #[error("has a block of an earlier committee, which the other nodes are too busy to confirm; try again")]
+    Unconfirmed,
     /// Its answer has no proof, and too few of the nodes give the same.
     #[error("answered, but more than half of the nodes must agree")]
     Outnumbered,

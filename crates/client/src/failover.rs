@@ -231,29 +231,37 @@ impl Roster {
         }
     }
 
-    /// Puts `question` to all at once, and returns the answer that more than half of them give.
-    pub(crate) async fn majority<'a, T: PartialEq, F: Future<Output = Result<T, Fault>>>(
+    /// Puts `question` to all at once, and returns an answer that more than half of them reach, and more than half do not exceed.
+    /// So it lies between two honest ones. While too few have answered to tell, they are asked again, for the truth may move.
+    pub(crate) async fn median<'a, T: Ord + Copy, F: Future<Output = Result<T, Fault>>>(
         &'a self,
         timing: &Timing,
         question: impl Fn(&'a Endpoint) -> F,
     ) -> Result<T, Faults> {
-        let ask = |(place, _)| self.ask_after(None, place, timing, &question);
-        let mut asked = FuturesUnordered::from_iter(self.in_turn().map(ask));
-        let (mut answers, mut faults) = (Vec::new(), Faults::new());
+        let ask = |place, pause| self.ask_after(pause, place, timing, &question);
+        let mut asked = FuturesUnordered::from_iter(self.in_turn().map(|(place, _)| ask(place, None)));
+        let (mut answers, heard, mut deadline) = (BTreeMap::new(), Heard::default(), None);
         while let Some((place, answer)) = asked.next().await {
-            let fault = match answer {
-                Ok(answer) if self.is_majority(1 + answers.iter().filter(|it| **it == answer).count()) => {
-                    return Ok(answer);
-                }
-                Ok(answer) => {
-                    answers.push(answer);
-                    Fault::Outnumbered
-                }
-                Err(fault) => fault,
+            let fault = answer.map(|answer| answers.insert(place, answer)).err();
+            let is_median = |one: &&T| {
+                self.is_majority(answers.values().filter(|it| it >= one).count())
+                    && self.is_majority(answers.values().filter(|it| it <= one).count())
             };
-            faults.push((self.endpoints[place].to_string(), fault));
+            if let Some(median) = answers.values().find(is_median) {
+                return Ok(*median);
+            }
+            let again = |&place: &usize| ask(place, Some(RETRY_PAUSE / 4));
+            match deadline {
+                None if self.is_majority(answers.len()) => {
+                    deadline = Some(Instant::now() + timing.objection_wait());
+                    asked.extend(answers.keys().map(again));
+                }
+                Some(deadline) if fault.is_none() && Instant::now() < deadline => asked.push(again(&place)),
+                _ => {}
+            }
+            heard.send_modify(|heard| drop(heard.insert(place, fault.unwrap_or(Fault::Outnumbered))));
         }
-        Err(faults)
+        Err(self.faults(&heard))
     }
 
     /// Gives `work` another `limit` for as long as proofs come.
@@ -290,7 +298,7 @@ pub(crate) async fn until(heard: &Heard, holds: impl FnMut(&BTreeMap<usize, Faul
     heard.subscribe().wait_for(holds).await.map(drop).expect("the sender is borrowed here")
 }
 
-fn pause_after(fault: &Fault) -> Duration {
+pub(crate) fn pause_after(fault: &Fault) -> Duration {
     match fault {
         Fault::Refused { retry_after: Some(asked), .. } => (*asked).clamp(RETRY_PAUSE, MAX_RETRY_AFTER),
         Fault::Refused { code, .. } if !code.is_transient() => REFUSAL_PAUSE,

@@ -78,7 +78,7 @@ impl Client {
             return Err(self.fail_all(&ProofError::WrongEpoch.into()));
         }
         if self.at_till || self.roster.is_majority(tips.len()) {
-            self.surveyed_at.try_lock().into_iter().for_each(|mut last| *last = Some(Instant::now().into()));
+            self.on_surveyed();
         }
         self.roster.prefer_healthy(&health.lock());
         let age = |tip: &Tip| match tip.dated_age {

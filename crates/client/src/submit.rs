@@ -53,7 +53,18 @@ impl Client {
     pub async fn expiry(&self) -> Result<Height, Error> {
         let validity =
             if self.at_till { self.blocks_in(TILL_VALIDITY).max(LEAST_TILL_BLOCKS) } else { VALIDITY_BLOCKS };
-        let wanted = self.likely_height(false).await? + validity;
+        let mut height = std::pin::pin!(self.likely_height(false));
+        let height = match timeout(self.timing.patience / 2, &mut height).await {
+            Ok(height) => height,
+            // The receipt would wait for the same slow nodes.
+            Err(_) => {
+                if !self.at_till {
+                    self.begin_survey();
+                }
+                height.await
+            }
+        };
+        let wanted = height? + validity;
         Ok(wanted.min(self.floor.get() + self.chain().replay_window() * 3 / 4))
     }
 
@@ -110,7 +121,7 @@ impl Client {
             {
                 on_decline(code);
             }
-            let receipt = self.check_receipt(validator, &id, answer?).await;
+            let receipt = self.check_receipt(validator, &id, answer?, self.refresh_epochs_in_time()).await;
             taken.fetch_or(receipt == Err(Fault::Absent), Relaxed);
             receipt
         };

@@ -86,7 +86,7 @@ impl Run {
     async fn check(&self) -> Result<(Account, Result<Schedule>)> {
         loop {
             let (places, account) =
-                (self.places(lacks_receipt), self.client.balance(&self.plan.order.sender).await?);
+                (self.places(lacks_receipt), self.client.balance_to_spend(&self.plan.order.sender).await?);
             let refusal = match checks::schedule(&self.client, &account, &self.rows, &places).await {
                 Err(error) if !error.is::<Error>() => error,
                 schedule => return Ok((account, Ok(schedule?))),

@@ -6,8 +6,8 @@ use std::sync::{Arc, LazyLock};
 use serde_json::{Value, from_value, json};
 use tidewater_api::FinalBlock;
 use tidewater_chain::testing::{TestChain, account_key};
-use tidewater_chain::{Chain, EpochChangeProof, Receipt, Transfer};
-use tidewater_client::{Client, Error, ProvenBlock, attach, parse_reference};
+use tidewater_chain::{Announcement, Chain, EpochChangeProof, Receipt, Transfer};
+use tidewater_client::{Client, Epochs, Error, ProvenBlock, attach, parse_reference};
 
 use crate::common::Folder;
 
@@ -140,4 +140,42 @@ fn a_rival_change_in_a_file_stops_later_runs_even_if_its_proof_cannot_be_saved()
         assert!(!passes(""), "the rival is forgotten");
         assert!(!can_save || passes(&trusting));
     }
+}
+
+#[test]
+#[should_panic(expected = "the rival is forgotten")]
+fn a_rival_change_stops_later_readers_though_no_file_can_be_made() {
+    let start = |(folder, chain): (Folder, _)| {
+        (Epochs::new(chain).remembered_in(folder.path("genesis.json/kept")), folder)
+    };
+    let (first, folder) = start(reader());
+    let first = first.unwrap();
+    assert!(first.read(&rival_file()).is_err() && first.rival().is_some());
+    assert!(start((folder, reader().1)).0.is_err(), "the rival is forgotten");
+}
+
+#[test]
+#[should_panic(expected = "the damage is not noticed")]
+fn a_damaged_earlier_signature_in_the_remembered_epochs_is_noticed() {
+    let (folder, mut first) = (Folder::new(), first_change());
+    let second: EpochChangeProof = from_value(VECTORS["epochs"][2]["proof"].clone()).unwrap();
+    let other: Receipt = from_value(VECTORS["receipts"][0]["input"].clone()).unwrap();
+    let Announcement::Reconfiguration(block) = &mut first.block else { panic!("it has no block") };
+    block.finality = other.block.finality;
+    fs::write(folder.path("kept"), founders().epochs_file_of([&first, &second])).unwrap();
+    let reader = Epochs::new(founders().into()).remembered_in(folder.path("kept"));
+    assert!(reader.is_err(), "the damage is not noticed");
+}
+
+#[test]
+#[should_panic(expected = "it outlasts its timeout")]
+fn a_timeout_of_a_second_bounds_the_wait_for_a_height() {
+    let (folder, silent) = (reader().0, std::net::TcpListener::bind("127.0.0.1:0").unwrap());
+    let ([_, to], api) = (["shop", "to"].map(|name| folder.account(name)), silent.local_addr().unwrap());
+    let began = std::time::Instant::now();
+    folder.fails(
+        &format!("transfer --key shop.key --to {to} --amount 1 --api {api} --timeout 1"),
+        &["--timeout"],
+    );
+    assert!(began.elapsed().as_secs() < 4, "it outlasts its timeout");
 }

@@ -87,6 +87,8 @@ pub(crate) struct Conduct {
     pub(crate) healthy: bool,
     /// Its last block, for its status, its barrier, a balance, a single block and `min_height`.
     pub(crate) tip: Height,
+    /// Gives the balance of so many blocks earlier.
+    pub(crate) account_lag: Height,
     /// The height of its latest snapshot, or 0 for none.
     pub(crate) snapshot: fn() -> Height,
     /// Refuses a read barrier so.
@@ -113,6 +115,7 @@ impl Default for Conduct {
             paused: false,
             healthy: true,
             tip: HEIGHT,
+            account_lag: 0,
             snapshot: || 1,
             no_barrier: None,
             foreign: false,
@@ -241,7 +244,7 @@ async fn barrier(State(conduct): State<Conduct>) -> Response {
 
 async fn account(State(conduct): State<Conduct>, Path(address): Path<Address>) -> Json<Account> {
     let height = (conduct.height)(conduct.tip);
-    Json(Account { address, balance: balance(address, height), height })
+    Json(Account { address, balance: balance(address, height - conduct.account_lag), height })
 }
 
 fn paid_up_to(height: Height) -> impl Iterator<Item = &'static Transfer> {

@@ -93,5 +93,6 @@ async fn a_certified_block_that_is_no_ancestor_of_the_last_proves_no_expiry() {
 async fn a_stream_of_blocks_does_not_pass_from_a_forged_block_to_a_true_one() {
     let mut blocks = client(&[Conduct { block: empty_third, ..Conduct::default() }]).await.blocks(3);
     blocks.next().await.unwrap();
-    blocks.next().await.unwrap_err();
+    let Err(Error::Unanswered(faults)) = blocks.next().await else { panic!("it goes on") };
+    assert_eq!(faults[0].1, Fault::Forged(ProofError::BrokenChain));
 }

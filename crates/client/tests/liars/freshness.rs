@@ -209,3 +209,29 @@ async fn an_agreed_balance_is_not_the_word_of_the_first_node() {
     assert_eq!((account.balance, account.height), ((1..=HEIGHT).sum(), HEIGHT));
     assert!(client(&[liar, Conduct { dead: true, ..honest }]).await.agreed_balance(&shop()).await.is_err());
 }
+
+#[tokio::test]
+async fn nodes_that_see_a_moving_balance_at_three_heights_agree_on_the_middle_one() {
+    let nodes = [4, 6, 5].map(|tip| Conduct { account_lag: HEIGHT - tip, ..Conduct::default() });
+    let account = client(&nodes).await.agreed_balance(&shop()).await.unwrap();
+    assert_eq!(account.balance, (1..=5).sum::<u64>());
+}
+
+#[tokio::test]
+async fn a_liar_cannot_choose_the_agreed_balance_while_the_third_node_is_down() {
+    let honest = Conduct::default();
+    let nodes = [Conduct { account_lag: 5, ..honest }, honest, Conduct { dead: true, ..honest }];
+    assert!(matches!(client(&nodes).await.agreed_balance(&shop()).await, Err(Error::Unanswered(_))));
+}
+
+#[tokio::test]
+async fn a_silent_node_does_not_keep_a_receipt_back_until_its_call_has_timed_out() {
+    let [patience, request, submit] = [60, 600, 16].map(std::time::Duration::from_secs);
+    let client = client(&[Conduct::default(), Conduct { paused: true, ..Conduct::default() }]).await;
+    let client = client.with_timing(tidewater_client::Timing { patience, request, submit });
+    let batch = [paid(4, 1)];
+    let (one, mut many) = tokio::join!(client.submit(&batch[0]), client.submit_batch(&batch));
+    for outcome in [one, many.remove(0)] {
+        assert_eq!(outcome.map(|it| it.transfer), Ok(batch[0]));
+    }
+}

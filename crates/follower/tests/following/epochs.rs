@@ -1,5 +1,7 @@
 //! A follower and its clients, which begin with only the genesis, across changes of committee.
 
+mod cross_checks;
+
 use std::sync::Arc;
 
 use tidewater_api::Position;

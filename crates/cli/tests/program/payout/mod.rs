@@ -2,6 +2,7 @@
 
 mod checks;
 mod identity;
+mod stale_nodes;
 
 use std::cell::OnceCell;
 use std::collections::HashMap;
@@ -327,6 +328,7 @@ impl Rent {
     /// node that is cut off, beside one that falls silent after each balance.
     fn stale_proxy(&self) -> String {
         let (old, follows_status) = (status(&self.api), Mutex::new(false));
+        let follows_barrier = AtomicBool::new(false);
         // Once that block is old, its proof stays the same.
         let later = self.height() + 4;
         eventually("blocks are made", || self.height() > later);
@@ -334,10 +336,13 @@ impl Rent {
             let mut follows_status = follows_status.lock().unwrap();
             // A slow request for a barrier is repeated, and must fare as the first did.
             if request.contains("/v1/barrier") {
+                follows_barrier.store(*follows_status, Ordering::SeqCst);
                 return problem(404, "not_found").filter(|_| !*follows_status);
             }
             *follows_status = request.contains("/v1/status");
-            follows_status.then(|| (200, old.clone()))
+            // Between its barrier and a balance, the client asks for pending changes.
+            let is_for_balance = follows_barrier.fetch_and(*follows_status, Ordering::SeqCst);
+            (*follows_status && !is_for_balance).then(|| (200, old.clone()))
         })
     }
 
