@@ -6,7 +6,7 @@
 
 **Cause.** No journal and no note in the home folder was taken for a new payout, which drew a new salt.
 
-**Fix.** The caller's command carries an id from which every transfer follows. With no id, nothing is sent. The notes are deleted. See [the design](../payout-identity.md).
+**Fix.** The caller's command carries an id from which every transfer follows. With no id, nothing is sent. Only payouts of 0.2.0 still have notes. See [the design](../payout-identity.md).
 
 **Test.** `a_payout_whose_journal_and_home_are_lost_pays_no_line_again`. It replaces a test that asserted the second payment.
 

@@ -6,9 +6,9 @@
 
 **Cause.** Only signed and settled lines were recorded.
 
-**Fix.** A step records how far the search has come, every two seconds and when a run fails. `--restored no` is gone.
+**Fix.** A step records how far the search has come, every two seconds and when a run fails. A few lines are looked for by proofs of expiry, with no whole blocks. Only a payout of 0.2.0 heeds `--restored no`.
 
-**Still open:** over a link that is slower than the chain the search never catches up, and with no node that gives a block it cannot pass that block. It then stops, says so, and sends nothing. [The design](../payout-identity.md) has an idea that we did not build.
+**Still open:** over a link that is slower than the chain the search for many lines never catches up, and with no node that gives a block it cannot pass that block. It then stops, says so, and sends nothing. [The design](../payout-identity.md) has an idea that we did not build.
 
 **Test.** `a_search_goes_on_from_where_a_killed_run_has_come`, which fails if the saved height is ignored. `a_search_that_the_chain_outruns_stops_and_says_so` shows what is open.
 

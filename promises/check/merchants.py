@@ -109,16 +109,15 @@ class Merchants(Reads):
             if not self.over.is_set():
                 self.note("payout-run", receiver=receiver, status=status, text=text[-200:], is_last=is_last, height=self.height, rows=table if has_table else None)
 
-        status, text = pay("lines.csv", "--dry-run", "--json")
-        if status != 0:
-            return record(status, text, is_last=status == 1)
+        while (dry_run := pay("lines.csv", "--dry-run", "--json"))[0] != 0:
+            record(*dry_run, is_last=False)
+            if self.over.wait(0.5):
+                return
+        status, text = dry_run
         named += ["--id", json.loads(text.splitlines()[-1])["id"]]
         if random.random() < 0.5:
             status, text = pay("lines.csv", api=f"{HOARDER[0]}:{HOARDER[1]}", kill_after_s=3)
-            record(status, text, is_last=status == 1)
-            # Status 1 tells a script that it may pay in another way, so the payout is then given up.
-            if status == 1:
-                return
+            record(status, text, is_last=False)
             time.sleep(random.uniform(0, longest_pause_s) * (now() < self.end_us - PAYOUT_MARGIN_US))
         for _ in range(random.randint(1, 4)):
             twin = threading.Thread(target=pay, args=["lines.csv"], kwargs={"kill_after_s": random.uniform(0, 0.3)})
@@ -129,14 +128,12 @@ class Merchants(Reads):
             if has_twin:
                 twin.join()
             # The table may be a twin's, so only the status is this run's word.
-            record(status, text, is_last=status == 1, has_table=not has_twin)
-            if status == 1:
-                return
+            record(status, text, is_last=False, has_table=not has_twin)
             time.sleep(random.choice([0, 0, 0.5, longest_pause_s]) * (now() < self.end_us - PAYOUT_MARGIN_US))
         while not self.over.is_set():
             status, text = pay("lines.csv")
-            record(status, text, is_last=status in (0, 1))
-            if status in (0, 1):
+            record(status, text, is_last=status == 0)
+            if status == 0:
                 break
             time.sleep(0.5)
         if status == 0:

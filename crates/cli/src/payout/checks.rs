@@ -1,7 +1,7 @@
 //! What is checked before a payout signs anything.
 
 use std::cmp::Reverse;
-use std::collections::HashMap;
+use std::collections::{HashMap, HashSet};
 
 use anyhow::{Result, anyhow, bail, ensure};
 use futures_util::{StreamExt, TryStreamExt, stream};
@@ -99,30 +99,41 @@ pub(super) async fn schedule(
 
     let most_accounts = present.max_accounts.into_iter().chain(coming.max_accounts).min();
     // Without that cap there is no issuer either, and so no rule about the totals.
-    let totals = match most_accounts {
-        None => Totals::new(u64::MAX, 1),
+    let (supply, accounts) = match most_accounts {
+        None => (u64::MAX, 1),
         Some(_) => {
             let status = client.money_since(sender.height).await?;
-            Totals::new(
+            (
                 status.supply.0.max(sender.balance),
                 status.accounts.clamp((sender.balance > 0).into(), u32::MAX.into()),
             )
         }
     };
+    let mut totals = Totals::new(supply, accounts);
     let mut receivers = HashMap::<Address, Receiver>::new();
     for row in due() {
         let receiver = receivers.entry(row.address).or_default();
         receiver.lines += 1;
         receiver.openers += usize::from(row.amount.get() >= least);
     }
-    let is_crowded =
-        most_accounts.is_some_and(|most| totals.accounts() + receivers.len() as u64 > most.into());
+    // The fees of the first block open an empty fee account, before the later rows open theirs.
+    let charging =
+        [&present, &coming].into_iter().filter(|it| places.len() > 1 && it.fee_from(&sender.address) > 0);
+    let fee_accounts: HashSet<_> = charging.filter_map(|money| money.fee_account).collect();
+    let most_opened = (receivers.len() + fee_accounts.len()) as u64;
+    let is_crowded = most_accounts.is_some_and(|most| totals.accounts() + most_opened > most.into());
     let needs_opener = |it: &Receiver, spared| it.openers <= spared && it.lines > it.openers;
     let doubtful = receivers.iter_mut().filter(|(_, it)| is_crowded || needs_opener(it, empties.into()));
     let look_up = async |(address, receiver): (&Address, &mut Receiver)| {
         client.balance_since(address, sender.height).await.map(|it| receiver.balance = it.balance)
     };
     stream::iter(doubtful).map(look_up).buffered(LOOK_UPS).try_collect::<()>().await?;
+    for address in fee_accounts.iter().filter(|_| is_crowded) {
+        if client.balance_since(address, sender.height).await?.balance == 0 {
+            totals = Totals::new(supply, totals.accounts() + 1);
+            receivers.entry(*address).and_modify(|it| it.balance = 1);
+        }
+    }
 
     let mut places = places.to_vec();
     places.sort_by_key(|&place| rows[place].amount.get() < least);

@@ -3,19 +3,20 @@
 use std::path::{Path, PathBuf};
 use std::time::Duration;
 
-use anyhow::{Context, Result, anyhow, bail};
+use anyhow::{Context, Result, anyhow, bail, ensure};
 use serde_json::json;
 use tidewater_chain::AccountKey;
 use tidewater_client::{Client, Timing};
 
-use super::journal::Journal;
+use super::journal::{Journal, ROWS_NAME};
 use super::plan::{Order, PayoutId, Plan};
 use super::signer::Signer;
-use super::{Run, checks, is_free, is_paid, is_signed, results};
+use super::without_id::Restored;
+use super::{Run, checks, is_free, is_paid, is_signed, notes, results};
 use crate::block_on;
 use crate::connection::Connection;
 use crate::failure::Failure;
-use crate::output::{Output, progress, quote};
+use crate::output::{Output, note, progress, quote};
 use crate::signals::interruption;
 use crate::table::{self, Row};
 
@@ -47,9 +48,10 @@ pub(crate) struct Payout {
     /// Make every check, and neither send nor write anything
     #[arg(long)]
     dry_run: bool,
-    /// For a journal of release 0.2.0, which has no id: it is from a backup, so count the lines that are found on the chain as paid
-    #[arg(long, value_name = "ANSWER", value_parser = ["yes"])]
-    restored: Option<String>,
+    /// For a payout of release 0.2.0, which has no id: whether its journal was restored from a backup, or lost [default: stop if
+    /// the chain has a line that the journal calls unpaid]
+    #[arg(long, value_name = "ANSWER")]
+    restored: Option<Restored>,
     /// How long to wait for the outcomes of each batch, or for a block [default: long enough for a batch to expire]
     #[arg(long, value_name = "SECONDS")]
     timeout: Option<u32>,
@@ -59,12 +61,19 @@ pub(crate) struct Payout {
 
 impl Payout {
     pub(crate) fn run(self, out: Output) -> Result<()> {
-        let names_payout = self.id.is_some() || Journal::may_exist(&self.journal);
+        let names_payout = self.id.is_some()
+            || Journal::may_exist(&self.journal)
+            || self.results_path().exists()
+            || self.restored != Some(Restored::No) && notes::has_name(&self.journal);
         block_on(self.pay(out, names_payout)).map_err(|error| match (names_payout, self.dry_run) {
             (true, _) => Failure::unfinished(error),
             (false, true) => error.context("nothing was sent"),
             (false, false) => Failure::Usage(format!("nothing was sent by this run: {error:#}")).into(),
         })
+    }
+
+    fn results_path(&self) -> PathBuf {
+        self.journal.join("results.csv")
     }
 
     /// The rows, and a client that waits so long for a batch.
@@ -81,7 +90,15 @@ impl Payout {
             // An epoch that is not known yet may name the currency.
             Err(_) if client.chain().currency().is_none() && client.sync_epochs().await.is_ok() => read(),
             rows => rows,
-        }?;
+        };
+        let copy = self.journal.join(ROWS_NAME);
+        let rows = rows.map_err(|error| match copy.exists() && copy != self.file {
+            true => anyhow!(
+                "{error:#}\nTo finish the payout that has begun, give {} as the file.",
+                copy.display()
+            ),
+            false => error,
+        })?;
         Ok((rows, client, submit))
     }
 
@@ -101,7 +118,8 @@ impl Payout {
             searched: journal.searched(client.chain()).into(),
             journal: journal.into(),
             signer: Signer::new(&seed, &plan),
-            is_restored: self.restored.is_some(),
+            restored: self.restored,
+            has_warned: false.into(),
             knows_unpaid: false.into(),
             reasons: Default::default(),
             client,
@@ -112,6 +130,9 @@ impl Payout {
         match (names_payout, self.dry_run) {
             (true, false) => self.finish(out, &run).await,
             (true, true) => {
+                if plan.id().is_none() {
+                    run.resume_without_id().await?;
+                }
                 run.catch_up().await?;
                 self.rehearse(out, &run, None).await
             }
@@ -122,18 +143,54 @@ impl Payout {
     /// A journal alone names only a payout that has no id, for it may be last month's.
     fn named_plan(&self, order: Order) -> Result<Plan> {
         let (name, found) = (self.journal.display(), Journal::plan_in(&self.journal, &order)?);
-        if let Some(id) = self.id {
-            return Plan::new(order, id);
-        }
-        let plan = found.with_context(|| format!("cannot read {name}"))?;
-        if let Some(id) = plan.id().filter(|_| !self.dry_run) {
+        let plan = match (self.id, found) {
+            (Some(id), Some(_)) => return Plan::new(order, id),
+            (Some(id), None) => return self.check_no_results().and_then(|()| Plan::new(order, id)),
+            (None, Some(plan)) => plan,
+            (None, None) => self.lost_plan(&order)?,
+        };
+        if let Some(id) = plan.id() {
             bail!(
                 "{name} is the journal of a payout that began at height {}. To finish that one, add `--id {id}`. A new \
                  payout needs another folder for --journal",
                 plan.begun
             );
         }
+        note(&format!(
+            "{name} is the journal of a payout that release 0.2.0 began at height {}.",
+            plan.begun
+        ));
         Ok(plan)
+    }
+
+    /// In a folder with no steps, that file is the user's own, or all that is left of a payout.
+    fn check_no_results(&self) -> Result<()> {
+        ensure!(
+            !self.results_path().exists(),
+            "{} is there without its steps, so some lines may be paid; put them back, or name another folder with \
+             --journal, and keep the id if you have one",
+            self.results_path().display()
+        );
+        Ok(())
+    }
+
+    /// The plan of a journal that has lost its steps, from its note.
+    fn lost_plan(&self, order: &Order) -> Result<Plan> {
+        let (name, noted) = (self.journal.display(), notes::plan(&self.journal, order)?);
+        if let Some(plan) = noted.filter(|it| it.id().is_some() || self.restored == Some(Restored::Yes)) {
+            return Ok(plan);
+        }
+        self.check_no_results()?;
+        ensure!(
+            noted.is_some(),
+            "a payout was begun under {name}, which has since lost its steps, and its note does not fit these lines, their \
+             order, this key or this chain.\nTo finish it, give its file as it was, with `--restored yes`, or pay only the \
+             lines that the sender's statement lacks, under a new journal. A new payout needs a new journal too."
+        );
+        bail!(
+            "a payout of these lines was begun under {name}, which has since lost its steps.\nAdd `--restored yes` to pay \
+             only the lines that are not on the chain. If all are to be paid once more, add `--restored no`."
+        )
     }
 
     /// Says what a run would do. Nothing has been signed under a `new_id`, for nobody has seen it yet.
@@ -195,12 +252,17 @@ impl Payout {
     }
 
     async fn finish(&self, out: Output, run: &Run) -> Result<()> {
-        let (before, path) = (run.places(is_paid).len(), self.journal.join("results.csv"));
+        let (before, path) = (run.places(is_paid).len(), self.results_path());
+        // A journal that was moved or copied is noted under its new name too.
+        if matches!(notes::plan(&self.journal, &run.plan.order), Ok(None)) {
+            notes::update(&self.journal, &run.plan)?;
+        }
         run.bar.set_position(before as u64);
         if path.exists() {
             // After a kill, an earlier run's table would call lines unpaid that this run has paid.
             std::fs::remove_file(&path).with_context(|| format!("cannot remove {}", path.display()))?;
         }
+        let earlier_receipts = run.journal.borrow().check_receipts();
         let stop = interruption()?;
         let ended = tokio::select! {
             ended = run.pay_all() => ended,
@@ -211,7 +273,7 @@ impl Payout {
             // It only spares the next run some reading.
             let _ = run.save_search();
         }
-        let written = results::write(&path, run);
+        let written = results::write(&path, run).and(earlier_receipts);
         let (lines, total) = (run.rows.len(), checks::total(&run.rows));
         let paid = run.places(is_paid).len();
         let undecided = if run.knows_unpaid.get() { run.places(is_signed).len() } else { lines - paid };

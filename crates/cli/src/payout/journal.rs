@@ -6,8 +6,9 @@
 //!
 //! It is a cache of the chain. What it says is true, but what it lacks may have happened all the same.
 
+use std::collections::BTreeMap;
 use std::fs::{self, File, TryLockError};
-use std::io::{self, BufWriter, Write};
+use std::io::{self, BufRead, BufReader, BufWriter, Write};
 use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result, bail, ensure};
@@ -19,7 +20,7 @@ use crate::files;
 use crate::table::{Row, reference_cell};
 
 /// A copy of the rows, for a user whose file has since been sorted, edited or lost.
-const ROWS_NAME: &str = "begun-with.csv";
+pub(super) const ROWS_NAME: &str = "begun-with.csv";
 
 /// Where one row stands. It is signed again only after it is `Expired`, so at most one of its transfers can ever take effect.
 #[derive(Debug, Clone, Copy, PartialEq, BorshSerialize, BorshDeserialize)]
@@ -177,6 +178,35 @@ impl Journal {
         Ok(journal)
     }
 
+    pub(super) fn folder(&self) -> &Path {
+        &self.folder
+    }
+
+    /// Takes the user's word that nothing up to `height` has paid the unpaid rows. The next step keeps it.
+    pub(super) fn disown(&mut self, height: Height) {
+        self.disowned = self.disowned.max(height);
+    }
+
+    /// Fails if a file of receipts is gone, or cut short.
+    pub(super) fn check_receipts(&self) -> Result<()> {
+        let mut counts = BTreeMap::<u32, usize>::new();
+        for state in &self.states {
+            if let State::Paid { step, .. } = state {
+                *counts.entry(*step).or_default() += 1;
+            }
+        }
+        counts.into_iter().try_for_each(|(step, count)| {
+            let path = self.folder.join(receipts_name(step));
+            check_lines(&path, count).with_context(|| {
+                format!(
+                    "cannot read the receipts in {}. Put that file back, or fetch them again: copy 000000.step to an \
+                     empty folder, and name that with --journal",
+                    path.display()
+                )
+            })
+        })
+    }
+
     pub(super) fn states(&self) -> &[State] {
         &self.states
     }
@@ -311,11 +341,21 @@ fn save_receipts(path: &Path, paid: &[(usize, Receipt)]) -> io::Result<()> {
     file.flush().and_then(|()| files::sync(path))
 }
 
+fn check_lines(path: &Path, count: usize) -> Result<()> {
+    let (mut file, mut line) = (BufReader::new(File::open(path)?), Vec::new());
+    for _ in 0..count {
+        line.clear();
+        file.read_until(b'\n', &mut line)?;
+        ensure!(line.ends_with(b"\n"), "it is cut short");
+    }
+    Ok(())
+}
+
 fn is_absent(error: &io::Error) -> bool {
     matches!(error.kind(), io::ErrorKind::NotFound | io::ErrorKind::NotADirectory)
 }
 
-fn step_path(folder: &Path, step: u32) -> PathBuf {
+pub(super) fn step_path(folder: &Path, step: u32) -> PathBuf {
     folder.join(format!("{step:06}.step"))
 }
 

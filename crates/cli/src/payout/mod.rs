@@ -3,11 +3,13 @@
 mod checks;
 mod command;
 mod journal;
+mod notes;
 mod periods;
 mod plan;
 mod results;
 mod search;
 mod signer;
+mod without_id;
 
 use std::cell::{Cell, RefCell};
 use std::collections::HashMap;
@@ -27,6 +29,7 @@ pub(crate) use self::command::Payout;
 use self::journal::{Journal, State};
 use self::plan::Plan;
 use self::signer::Signer;
+use self::without_id::Restored;
 use crate::failure::Failure;
 use crate::output::note;
 use crate::table::Row;
@@ -60,7 +63,9 @@ struct Run {
     rows: Vec<Row>,
     journal: RefCell<Journal>,
     /// The user's word, which only a payout without an id needs.
-    is_restored: bool,
+    restored: Option<Restored>,
+    /// Whether a row has been counted as paid on that word.
+    has_warned: Cell<bool>,
     /// The rows that the journal calls unpaid are in no block up to this.
     searched: Cell<Height>,
     /// Whether nothing can pay the rows that the journal calls unpaid. That soon lapses, so only a run's last act sets it.
@@ -102,7 +107,13 @@ impl Run {
     async fn pay_all(&self) -> Result<()> {
         // What an earlier run signed comes first, for until it is settled the balance does not tell what can still be paid.
         self.in_batches(&self.places(is_signed), async |batch| self.send(batch).await).await?;
-        self.catch_up().await?;
+        // With an id, the present period needs no search: its transfers are the same in every run, and bear its mark.
+        if self.plan.id().is_none() {
+            self.resume_without_id().await?;
+        }
+        if !self.places(is_free).is_empty() {
+            notes::update(self.journal.borrow().folder(), &self.plan)?;
+        }
         let mut setbacks = 0;
         while !self.places(is_free).is_empty() {
             let schedule = match self.obstacle(setbacks) {
@@ -129,7 +140,9 @@ impl Run {
             if self.places(is_free) == places {
                 self.pay_in_period(schedule.first_wave(), expires).await?;
             }
-            setbacks += usize::from(self.journal.borrow().states().contains(&State::Expired(expires)));
+            let has_expired = self.journal.borrow().states().contains(&State::Expired(expires));
+            let has_paid = self.places(is_free).len() < places.len();
+            setbacks = if has_paid { 0 } else { setbacks + usize::from(has_expired) };
         }
         Ok(())
     }

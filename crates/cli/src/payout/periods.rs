@@ -5,10 +5,12 @@
 //! A run signs a row for a period only with proof that no earlier period has paid it. A wrong idea of the chain's height can
 //! only make it choose a period that is over, or wait.
 
+use std::time::Duration;
+
 use anyhow::{Result, ensure};
 use tidewater_chain::{Height, UnixMs};
-use tidewater_client::Timing;
 use tidewater_node::wall_clock_ms;
+use tokio::time::timeout;
 
 use super::journal::State;
 use super::{ROUNDS, Run, is_free};
@@ -49,9 +51,19 @@ impl Periods {
         self.expiry_above(height.saturating_sub(self.margin()))
     }
 
-    /// How far the chain must have been searched before anything is signed with this last height.
+    /// How far the chain must have come before anything is signed with this last height.
     fn opening(&self, expires: Height) -> Height {
         if expires == self.first_expiry { 0 } else { expires + self.margin() - self.length }
+    }
+
+    /// The ends of the periods that have blocks above `searched`, and come before the one that ends at `expires`.
+    fn ends_between(&self, searched: Height, expires: Height) -> Vec<Height> {
+        (self.expiry_above(searched)..expires).step_by(self.length as usize).collect()
+    }
+
+    /// Whether the margin after a period's last block, dated `made`, cannot yet have passed.
+    fn is_in_margin(&self, made: UnixMs, now: UnixMs, slot: Duration) -> bool {
+        Duration::from_millis(now.abs_diff(made)) < slot * self.margin() as u32
     }
 }
 
@@ -69,7 +81,10 @@ impl Run {
             // Nodes that are behind may prove less than an earlier run has seen.
             let height = self.client.height().await?.max(self.searched.get());
             let expires = periods.expiry_at(height).max(periods.expiry_above(spent));
-            if self.searched.get() >= periods.opening(expires) {
+            let ends = periods.ends_between(self.searched.get(), expires);
+            // Without an id, a payment in the margin may stand for a row too.
+            let reached = if self.plan.id().is_some() { height } else { self.searched.get() };
+            if ends.is_empty() && reached >= periods.opening(expires) {
                 return Ok(expires);
             }
             let before = std::mem::replace(&mut backlog, periods.opening(expires) - self.searched.get());
@@ -79,8 +94,23 @@ impl Run {
                 "blocks arrive more slowly than the chain makes them, so the search for lines that this journal has no \
                  record of cannot catch up; use a faster link, or name a nearer node with --api"
             );
-            self.search_through(periods.opening(expires)).await?;
+            if !self.audit_periods(&ends, periods.opening(expires)).await? {
+                self.search_through(periods.opening(expires)).await?;
+            }
         }
+    }
+
+    /// Waits for the height `opening`, and says whether the periods with these `ends` could be searched without their blocks.
+    async fn audit_periods(&self, ends: &[Height], opening: Height) -> Result<bool> {
+        if !self.can_audit(ends.len()) || timeout(self.patience, self.outlast(opening - 1)).await.is_err() {
+            return Ok(false);
+        }
+        for &end in ends {
+            if !self.audit(end).await? {
+                return Ok(false);
+            }
+        }
+        Ok(true)
     }
 
     /// Whether the rows that the journal calls unpaid are in no block, and no run has signed a transfer that can still pay them.
@@ -103,9 +133,10 @@ impl Run {
     /// again, with its heights and read barriers, but cannot give its blocks new dates.
     async fn is_new(&self, height: Height, since: UnixMs) -> Result<bool> {
         let Some(proof) = self.client.proof(height).await? else { return Ok(false) };
-        let (chain, made, now) = (self.client.chain(), proof.header.time.unix_ms, wall_clock_ms());
-        let tolerance = chain.slot_time() * self.periods().margin() as u32 + Timing::of(chain).patience * 2;
-        let is_recent = u128::from(now.abs_diff(made)) <= tolerance.as_millis();
+        // Earlier leaders may have put the chain's time ahead.
+        let made = proof.header.time.unix_ms.min(proof.header.time.leader_ms);
+        let (chain, now) = (self.client.chain(), wall_clock_ms());
+        let is_recent = self.periods().is_in_margin(made, now, chain.slot_time());
         if !is_recent {
             note(&format!(
                 "warning: block {height} is dated {}, and this machine's clock reads {}, so the nodes may be hiding later \
@@ -116,6 +147,17 @@ impl Run {
         }
         Ok(is_recent && made >= since)
     }
+}
+
+/// A known issue. The machine's clock is all that tells a replay from the present.
+#[test]
+#[should_panic(expected = "an old block passes for new")]
+fn a_replayed_block_is_not_new_to_a_clock_that_has_gone_back() {
+    let (periods, slot) = (Periods { first_expiry: 150, length: 256 }, Duration::from_millis(400));
+    let (made, day) = (1_800_000_000_000, 86_400_000);
+    let now = made + day + 500;
+    assert!(!periods.is_in_margin(made, now, slot));
+    assert!(!periods.is_in_margin(made, now - day, slot), "an old block passes for new");
 }
 
 #[test]

@@ -86,8 +86,8 @@ pub(super) struct Plan {
     pub(super) begun: Height,
     /// The last height of the first [period](super::periods).
     pub(super) first_expiry: Height,
-    /// Format 4 named a file here.
-    unused: Hash,
+    /// Without an id, the name that its [note](super::notes) had at first. A move of the journal does not change it.
+    pub(super) first_note: Hash,
 }
 
 impl Plan {
@@ -101,7 +101,7 @@ impl Plan {
         let mut salt = Hash::ZERO;
         salt.0[..size_of::<u128>()].copy_from_slice(&id.token.to_be_bytes());
         let PayoutId { begun, first_expiry, .. } = id;
-        Ok(Self { format: FORMAT, order, salt, begun, first_expiry, unused: Hash::ZERO })
+        Ok(Self { format: FORMAT, order, salt, begun, first_expiry, first_note: Hash::ZERO })
     }
 
     pub(super) fn id(&self) -> Option<PayoutId> {

@@ -5,16 +5,19 @@ use std::time::{Duration, Instant};
 
 use anyhow::{Result, bail};
 use rayon::prelude::*;
-use tidewater_chain::{Address, Height, Payment, Receipt, Reference, Transfer};
+use tidewater_api::Code;
+use tidewater_chain::{Address, Height, Payment, Reference, Transfer};
 use tidewater_client::{Blocks, Error, Fault, ProvenBlock};
+use tokio::time::sleep;
 
 use super::journal::State;
 use super::{Run, is_free, lacks_receipt};
-use crate::dates::date;
 use crate::output::progress;
 
 /// How often every node is asked for a block that the chain has.
 const ATTEMPTS: usize = 3;
+/// Up to so many proofs of expiry stand in for whole blocks. Each takes about half a megabyte, however full those are.
+const MOST_AUDITS: usize = 32;
 /// A search that is killed loses about so much of its work.
 const SAVE_INTERVAL: Duration = Duration::from_secs(2);
 
@@ -68,6 +71,32 @@ impl Run {
         Ok(())
     }
 
+    /// Whether the unpaid rows, and the periods to look for them in, are few enough for [`Self::audit`].
+    pub(super) fn can_audit(&self, periods: usize) -> bool {
+        self.plan.id().is_some() && self.places(is_free).len().saturating_mul(periods) <= MOST_AUDITS
+    }
+
+    /// Looks for the unpaid rows in the first period that is not searched, which has ended at `expires`, by a proof for each.
+    /// It says whether the nodes gave them all.
+    pub(super) async fn audit(&self, expires: Height) -> Result<bool> {
+        for place in self.places(is_free) {
+            if matches!(self.journal.borrow().states()[place], State::Expired(proven) if proven >= expires) {
+                continue;
+            }
+            let own = self.signer.sign(self.plan.payment(place, &self.rows[place], expires));
+            match self.client.audit(&own).await {
+                Ok(receipt) if receipt.transfer == own => {
+                    self.journal.borrow_mut().settle(&[(place, receipt)], &[])?;
+                    self.bar.inc(1);
+                }
+                Ok(_) | Err(Error::Expired(_)) => {}
+                Err(_) => return Ok(false),
+            }
+        }
+        self.searched.set(expires);
+        Ok(true)
+    }
+
     /// Lets the next run go on from where this one has come.
     pub(super) fn save_search(&self) -> Result<()> {
         let mut journal = self.journal.borrow_mut();
@@ -75,24 +104,28 @@ impl Run {
         if is_further { journal.save_search(self.searched.get()) } else { Ok(()) }
     }
 
-    /// Settles the `wanted` rows for which `block` has this payout's own transfer.
+    /// Settles the `wanted` rows for which `block` has this payout's own transfer, or one that may stand for it.
     fn search_block(&self, block: &ProvenBlock, wanted: &mut HashMap<Terms, usize>) -> Result<()> {
         let (signer, expires) = (&self.signer, self.periods().expiry_in(block.proof().header.height));
-        let own = |(index, transfer): (usize, &Transfer)| {
+        let equal = |(index, transfer): (usize, &Transfer)| {
             let place = *wanted.get(&terms(&transfer.payment))?;
-            (*transfer == signer.sign(Payment { expires, ..transfer.payment }))
-                .then(|| (place, block.receipt(index).expect("the block has that transfer")))
+            Some((index, place, *transfer == signer.sign(Payment { expires, ..transfer.payment })))
         };
-        let found: Vec<_> = block.block().body().transfers().par_iter().enumerate().filter_map(own).collect();
-        for (place, receipt) in &found {
+        let transfers = block.block().body().transfers();
+        let mut equals: Vec<_> = transfers.par_iter().enumerate().filter_map(equal).collect();
+        equals.retain(|&(index, place, is_own)| {
+            (is_own || self.is_unmarked(place)) && wanted.remove(&terms(&transfers[index].payment)).is_some()
+        });
+        let receipt = |(index, place, _)| (place, block.receipt(index).expect("the block has that transfer"));
+        let found: Vec<_> = equals.into_par_iter().map(receipt).collect();
+        if let Some((place, receipt)) = found.iter().find(|it| self.is_unmarked(it.0)) {
             self.check_owner(*place, receipt)?;
-            wanted.remove(&terms(&receipt.transfer.payment));
         }
         self.bar.inc(found.len() as u64);
         self.journal.borrow_mut().settle(&found, &[])
     }
 
-    /// A stall is waited out, but a block that the nodes have dropped is not.
+    /// A stall or a busy node is waited out, but a block that the nodes have dropped is not.
     async fn next_block(&self, blocks: &mut Blocks, height: Height) -> Result<ProvenBlock> {
         let (began, mut refusals) = (Instant::now(), 0);
         loop {
@@ -103,12 +136,15 @@ impl Run {
             let is_silence = |fault: &Fault| matches!(fault, Fault::TimedOut | Fault::Unreachable(_));
             let is_silent =
                 matches!(&error, Error::Unanswered(faults) if faults.iter().all(|it| is_silence(&it.1)));
-            refusals +=
-                usize::from(!is_silent && self.client.current_height().await.is_ok_and(|now| now > height));
+            if error.heard(Code::Busy) {
+                sleep(self.client.chain().slot_time()).await;
+            } else if !is_silent && self.client.current_height().await.is_ok_and(|now| now > height) {
+                refusals += 1;
+            }
             let advice = if refusals == ATTEMPTS {
                 "Name a follower that keeps that block with --api."
             } else if began.elapsed() >= self.patience {
-                "The chain has stalled, or its nodes are out of reach."
+                "The chain has stalled, or its nodes are busy or out of reach."
             } else {
                 continue;
             };
@@ -116,24 +152,5 @@ impl Run {
                 "cannot search block {height} for lines that this journal has no record of: {error}\n{advice}"
             );
         }
-    }
-
-    /// A payout without an id signs as every other does. If a row brings its own reference, and the journal has no record of
-    /// signing it, only the user knows whose transfer it is.
-    fn check_owner(&self, place: usize, receipt: &Receipt) -> Result<()> {
-        let (row, header) = (&self.rows[place], &receipt.block.header);
-        let is_unmarked = self.plan.id().is_none() && row.reference.is_some();
-        if is_unmarked && !self.is_restored && is_free(&self.journal.borrow().states()[place]) {
-            bail!(
-                "line {}: this account made the same payment at height {}, dated {}, in transfer {}, and the journal has \
-                 no record of it.\nIf the journal was restored from a backup, add `--restored yes` to count such lines as \
-                 paid.",
-                row.line,
-                header.height,
-                date(header.time.unix_ms),
-                receipt.transfer.id(&self.client.chain().id())
-            );
-        }
-        Ok(())
     }
 }

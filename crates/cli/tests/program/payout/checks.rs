@@ -57,3 +57,14 @@ fn a_dry_run_checks_the_funds_of_signed_lines_unless_they_are_paid() {
     rent.pay("copy", 0, "");
     assert_eq!(rent.chain.folder.json(&rent.command("j --dry-run", &rent.api))["paid"], 1);
 }
+
+#[test]
+fn the_account_that_a_payouts_fees_open_counts_towards_the_cap() {
+    let fees = format!("--fee 1 --max-fee 9 --fee-account {}", account_key(109).address());
+    let rent = Rent::with(1024, &format!("--least-balance 100 --max-accounts 3 {fees}"));
+    let (folder, pay) = (&rent.chain.folder, Rent::unnamed("j", &rent.api));
+    folder.write("rent.csv", table(&[(102, 100), (103, 100)]));
+    folder.fails(&format!("{pay} --dry-run"), &["line 2: the transfer would open an account"]);
+    folder.write("rent.csv", table(&[(109, 100), (102, 100), (102, 100)]));
+    folder.ok(&folder.with_id(&pay));
+}

@@ -5,10 +5,9 @@ use std::fs;
 use std::process::Command;
 
 use tidewater_chain::testing::account_key;
-use tidewater_chain::{AccountKey, Hash, Payment, Reference};
 
 use super::{AMOUNT, Rent, balance};
-use crate::common::{Folder, Process, eventually, free_ports};
+use crate::common::{Folder, Process, free_ports};
 
 /// A chain, and a user who has paid two lines once. The machine then goes back to before that, with its journal and its home.
 struct LostJournal {
@@ -98,7 +97,7 @@ fn last_months_journal_and_receipts_do_not_count_for_this_months_payout() {
         assert_eq!(lost.pay(&format!("backup {options}")), (3, 2));
     }
     assert_eq!(lost.run("backup"), (3, 2));
-    assert!(lost.folder.json(&lost.unnamed("backup --dry-run"))["id"].is_null());
+    assert_eq!(lost.run("backup --dry-run"), (3, 2));
     assert_eq!(lost.pay("journal --restored yes"), (0, 4));
 }
 
@@ -139,41 +138,4 @@ fn two_payouts_that_make_the_same_transfer_each_pay_their_own() {
             .map(|id| folder.read(&format!("{turn}{id}/results.csv")).rsplit(',').nth(3).unwrap().to_owned())
     });
     assert!(first[0] != first[1] && first == second, "{first:?} {second:?}");
-}
-
-#[test]
-fn a_payout_that_release_0_2_0_began_is_finished_by_its_old_command() {
-    let (rent, receiver, reference) =
-        (Rent::with(4096, ""), account_key(101).address(), Reference([0xab; 16]));
-    let (folder, begun) = (&rent.chain.folder, rent.height());
-    folder.write("rent.csv", format!("{receiver},{AMOUNT},{reference}\n{receiver},{AMOUNT},\n"));
-    let key = AccountKey::from_seed(&tidewater_node::read_seed(&folder.path("shop.key")).unwrap());
-    let (chain_id, sender, expires) = (folder.chain_id(), key.address(), begun + 3000);
-    let rows = [Some(reference), None].iter().fold(Hash::ZERO, |before, reference| {
-        Hash::of(&[&before.0, &borsh::to_vec(&(receiver, AMOUNT, reference)).unwrap()])
-    });
-    // Its plan, and a step that has signed the first line.
-    let steps = [
-        borsh::to_vec(&(4_u16, chain_id, sender, rows, Hash([5; 32]), begun, expires, Hash([6; 32])))
-            .unwrap(),
-        borsh::to_vec(&(0_u64, vec![(0_u32, 1_u8, expires)])).unwrap(),
-    ];
-    for (journal, count) in [("j", 2), ("backup", 1)] {
-        fs::create_dir(folder.path(journal)).unwrap();
-        (0_u32..).zip(&steps[..count]).fold(Hash::ZERO, |before, (step, body)| {
-            let sum = Hash::of(&[&before.0, &step.to_le_bytes(), body]);
-            fs::write(folder.path(&format!("{journal}/{step:06}.step")), [&sum.0[..], body].concat())
-                .unwrap();
-            sum
-        });
-    }
-    let sent = key.sign(&chain_id, Payment { sender, receiver, amount: AMOUNT, reference, expires });
-    assert!(rent.deliver(&format!("{}\n", serde_json::json!(sent))));
-    eventually("it is paid", || rent.paid() == 1);
-
-    folder.unfinished(&rent.command("j", &rent.api), &["another payout"]);
-    folder.ok(&Rent::unnamed("j", &rent.api));
-    folder.unfinished(&Rent::unnamed("backup", &rent.api), &["--restored yes", "2 undecided and 0 unpaid"]);
-    folder.ok(&Rent::unnamed("backup --restored yes", &rent.api));
-    assert_eq!(rent.paid(), 2);
 }

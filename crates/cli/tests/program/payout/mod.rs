@@ -1,8 +1,12 @@
 //! `tidewater pay` pays each line once, whatever happens to it.
 
 mod checks;
+mod files;
 mod identity;
+mod known_issues;
+mod progress;
 mod stale_nodes;
+mod without_id;
 
 use std::cell::OnceCell;
 use std::collections::HashMap;
@@ -107,7 +111,8 @@ fn each_line_is_paid_once_through_kills_damage_and_changed_inputs() {
     folder.write("lines.csv", &lines);
     fs::create_dir(folder.path("emptied")).unwrap();
     folder.write("emptied/results.csv", results);
-    folder.ok(&pay.replace("--journal journal", "--journal emptied"));
+    folder.unfinished(&pay.replace("--journal journal", "--journal emptied"), &["without its steps"]);
+    folder.ok(&pay.replace("--journal journal", "--journal rebuilt"));
     assert_eq!(balance(&folder, shop, &api), (LINES - 1) * AMOUNT);
     assert_eq!(balance(&folder, &alice, &api), before - LINES * AMOUNT);
 
@@ -216,6 +221,10 @@ fn get(api: &str, path: &str) -> String {
 
 fn status(api: &str) -> String {
     get(api, "/v1/status")
+}
+
+fn height_at(api: &str) -> u64 {
+    serde_json::from_str::<tidewater_api::Status>(&status(api)).unwrap().height
 }
 
 /// A proxy that passes on no transfer, and calls each expired.
@@ -346,6 +355,44 @@ impl Rent {
         })
     }
 
+    /// A proxy that gives no proof of an expiry, so that a payout must search whole blocks.
+    fn without_excerpts(&self) -> String {
+        proxy(&self.api, |request| problem(404, "not_found").filter(|_| request.contains("/excerpts")))
+    }
+
+    /// A proxy that takes over a period of 8 blocks to open each stream of whole blocks.
+    fn slow_proxy(&self, before: &str) -> String {
+        let (api, due) = (self.api.clone(), Mutex::new(HashMap::new()));
+        proxy(before, move |request| {
+            if request.contains("transfers=true") {
+                let due =
+                    *due.lock().unwrap().entry(request.to_owned()).or_insert_with(|| height_at(&api) + 12);
+                eventually("a period passes", || height_at(&api) > due);
+            }
+            None
+        })
+    }
+
+    /// A proxy that changes the height in each status and barrier.
+    fn false_height_proxy(&self, lie: impl Fn(u64) -> u64 + Send + Sync + 'static) -> String {
+        let api = self.api.clone();
+        proxy(&self.api, move |request| {
+            let path = request
+                .split(' ')
+                .nth(1)
+                .filter(|it| it.starts_with("/v1/status") || it.starts_with("/v1/barrier"))?;
+            let mut answer: serde_json::Value = serde_json::from_str(&get(&api, path)).unwrap();
+            answer["height"] = lie(answer["height"].as_u64()?).into();
+            Some((200, answer.to_string()))
+        })
+    }
+
+    fn write_lines(&self, count: usize) {
+        self.chain
+            .folder
+            .write("rent.csv", format!("{},{AMOUNT}\n", account_key(101).address()).repeat(count));
+    }
+
     fn shell(&self, line: &str) {
         self.chain.each(0..1, line);
     }
@@ -461,15 +508,13 @@ fn a_restored_journal_calls_no_line_unpaid_that_may_still_be_paid() {
 
 #[test]
 fn a_line_that_validators_always_decline_ends_unpaid() {
-    eventually("the signed line is declined, and then called unpaid", || {
-        let rent = Rent::with(WINDOW, "--max-accounts 2 --least-balance 100");
-        rent.sign();
-        // This takes the last account, after the payout's checks.
-        rent.leave(10 * AMOUNT);
-        rent.pay("j", 3, "");
-        assert_eq!(rent.paid(), 0);
-        rent.chain.folder.read("j/results.csv").contains(",unpaid,too_many_accounts,")
-    });
+    let rent = Rent::with(2 * WINDOW, "--max-accounts 2 --least-balance 100");
+    rent.sign();
+    // This takes the last account, after the payout's checks.
+    rent.leave(10 * AMOUNT);
+    rent.pay("j", 3, "too_many_accounts");
+    assert!(rent.chain.folder.read("j/results.csv").contains(",unpaid,too_many_accounts,"));
+    assert_eq!(rent.paid(), 0);
 }
 
 #[test]
@@ -532,21 +577,28 @@ fn a_node_that_plays_an_old_period_again_has_no_paid_line_called_unpaid() {
     rent.shell("rm -r j/receipts");
     rent.keep_only_step_0();
     // It has a true proof of everything that it says, but for the barrier.
-    let api = rent.api.clone();
-    let liar = proxy(&rent.api, move |request| {
-        let path = request
-            .split(' ')
-            .nth(1)
-            .filter(|it| it.starts_with("/v1/status") || it.starts_with("/v1/barrier"))?;
-        let mut answer: serde_json::Value = serde_json::from_str(&get(&api, path)).unwrap();
-        answer["height"] = end.into();
-        Some((200, answer.to_string()))
-    });
+    let liar = rent.false_height_proxy(move |_| end);
     let mut run = spawn_at_home(&rent.chain.folder, &rent.command("j", &liar));
-    run.0.wait().unwrap();
-    assert_ne!(rent.outcome(), "unpaid");
+    let ended = (run.0.wait().unwrap().code(), rent.outcome());
+    assert!(matches!((ended.0, &*ended.1), (Some(0), "paid") | (Some(3), "undecided")), "{ended:?}");
     assert!(rent.chain.folder.read("log").contains("holds 0"), "the run should have believed the old height");
     assert_eq!(rent.paid(), 1);
+}
+
+#[test]
+fn a_node_that_lags_by_just_over_the_margin_has_no_line_called_unpaid() {
+    let rent = Rent::new();
+    let end = serde_json::from_str::<Transfer>(&rent.sign()).unwrap().payment.expires;
+    rent.keep_only_step_0();
+    rent.leave(0);
+    // It shows the period's end only once a copy could have signed for the next, and shows no later height.
+    let api = rent.api.clone();
+    let liar = rent.false_height_proxy(move |height| {
+        eventually("the margin passes", || height < end || height_at(&api) > end + 9);
+        height.min(end)
+    });
+    rent.pay_at(&liar, "j", 3, "holds 0");
+    assert!(rent.outcome() != "unpaid" || rent.height() >= end + rent.window);
 }
 
 #[test]
@@ -577,12 +629,13 @@ fn a_search_waits_out_a_stall_but_not_a_block_that_is_gone() {
     let rent = Rent::new();
     rent.sign();
     rent.keep_only_step_0();
-    let later = rent.height() + 4;
-    eventually("blocks are made", || rent.height() > later);
-    let pruned = proxy(&rent.api, |it| problem(404, "not_found").filter(|_| it.contains("transfers=true")));
+    rent.outlast_transfers();
+    let pruned = proxy(&rent.without_excerpts(), |it| {
+        problem(404, "not_found").filter(|_| it.contains("transfers=true"))
+    });
     rent.pay_at(&pruned, "j", 3, "Name a follower");
     let searches = Mutex::new(0);
-    let stalled = proxy(&rent.api, move |request| {
+    let stalled = proxy(&rent.without_excerpts(), move |request| {
         let mut searches = searches.lock().unwrap();
         *searches += usize::from(request.contains("transfers=true"));
         problem(404, "not_found").filter(|_| (1..20).contains(&*searches))
@@ -597,15 +650,7 @@ fn a_search_that_the_chain_outruns_stops_and_says_so() {
     rent.sign();
     rent.keep_only_step_0();
     rent.outlast_transfers();
-    let (api, due) = (rent.api.clone(), Mutex::new(HashMap::new()));
-    let slow = proxy(&rent.api, move |request| {
-        let height = || serde_json::from_str::<tidewater_api::Status>(&status(&api)).unwrap().height;
-        if request.contains("transfers=true") {
-            let due = *due.lock().unwrap().entry(request.to_owned()).or_insert_with(|| height() + 12);
-            eventually("a period passes", || height() > due);
-        }
-        None
-    });
+    let slow = rent.slow_proxy(&rent.without_excerpts());
     rent.pay_at(&slow, "j", 3, "more slowly than the chain");
     assert_eq!(rent.outcome(), "undecided");
 }
