@@ -149,8 +149,12 @@ pub(crate) fn time(length: Duration) -> String {
 pub(crate) fn quote(path: &Path) -> String {
     // It must not pass for an option.
     let path = if path.to_string_lossy().starts_with('-') { &Path::new(".").join(path) } else { path };
-    let text = path.to_string_lossy();
-    shlex::try_quote(&text).map_or_else(|_| text.to_string(), Into::into)
+    quote_word(&path.to_string_lossy())
+}
+
+/// Any argument, which may be an option, as a word that can be pasted into a shell.
+pub(crate) fn quote_word(text: &str) -> String {
+    shlex::try_quote(text).map_or_else(|_| text.to_string(), Into::into)
 }
 
 /// This program, called as the user called it.

@@ -1,6 +1,6 @@
 //! The command `pay`: which payout it names, and what it reports.
 
-use std::path::{Path, PathBuf};
+use std::path::PathBuf;
 use std::time::Duration;
 
 use anyhow::{Context, Result, anyhow, bail, ensure};
@@ -16,7 +16,7 @@ use super::{Run, checks, is_free, is_paid, is_signed, notes, results};
 use crate::block_on;
 use crate::connection::Connection;
 use crate::failure::Failure;
-use crate::output::{Output, note, progress, quote};
+use crate::output::{Output, note, progress, quote_word};
 use crate::signals::interruption;
 use crate::table::{self, Row};
 
@@ -239,7 +239,7 @@ impl Payout {
                 // A URL may hold a secret.
                 b"--api" => drop(given.next()),
                 bytes if bytes == b"--dry-run" || bytes.starts_with(b"--api=") => {}
-                _ => words.push(quote(Path::new(&word))),
+                _ => words.push(quote_word(&word.to_string_lossy())),
             }
         }
         let options_end = words.iter().position(|word| word == "--").unwrap_or(words.len());
