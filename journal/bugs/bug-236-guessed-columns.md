@@ -13,3 +13,5 @@
 **The cost.** Headings such as `Wallet address` must be renamed. Under a heading other than `currency`, only the chain's code and some forty common names are known as currencies.
 
 **Attacked.** Another model still had eleven doubtful tables paid, and three sound ones refused. A header that was written as a comment passed if its second heading was only like `amount`. `Payout currency`, a currency in a title and `250,- EUR` were missed, and the name Aud was taken for a currency. Those are mended, with three more tests. A bare `1250,50` is still two cells, as [bug 235](bug-235-decimal-comma.md) explains.
+
+**Attacked again.** That mend made currencies mind their capitals, to spare the name Aud, and so `250,50 Euros` paid 2.50 once more. A third model found it. Capitals no longer count, but for those two names, and a currency in a comment or a heading above the rows counts too. A title such as `Acme Euro Trading` is refused with them.

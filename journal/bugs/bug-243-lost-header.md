@@ -9,3 +9,5 @@
 **The test.** `a_first_row_without_an_address_is_not_taken_for_the_header` and `a_failed_formula_is_no_comment_and_no_title` and `no_other_column_is_watched_in_place_of_the_named_one` fail without it.
 
 **The cost.** `#Shops` needs a space to be a comment, and a list with no header may have only one title. That title cannot be told from a first row whose address is missing, so a note names its line.
+
+**Attacked.** Another model still had strangers watched: after a comma in a comment, under a commented `deposit address`, and under `address,`. It also had four sound lists refused, for the earliest likely row became the header. All are mended, with two tests, but one: a title with a comma above a header that has no column `address` is refused, for it looks like a header above a row with no address.

@@ -11,3 +11,5 @@
 **The test.** `a_watch_leaves_a_follower_at_which_it_does_not_catch_up` fails without it.
 
 **The cost.** If all followers are slow, it goes round them, and each gets the list.
+
+**Attacked.** Another model showed that the TypeScript client had the same fault. It now has the same rule and test.

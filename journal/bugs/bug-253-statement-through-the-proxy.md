@@ -9,3 +9,5 @@
 **The test.** `a_statement_waits_out_a_limit_on_requests` fails without it.
 
 **The cost.** A follower that stays busy is given up after 31 s.
+
+**Attacked.** Another model showed that only the pages waited, and not the balance or the search by date. Now all do.

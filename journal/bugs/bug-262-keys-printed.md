@@ -11,3 +11,5 @@
 **The test.** `no_argument_or_variable_shows_a_key` and `no_file_shows_a_key` fail without it. They take the commands, options and variables from `--help`, so new ones are covered.
 
 **The cost.** A file whose whole name looks like a key is not named in errors. A key that is given as a transfer's id or a trusted hash cannot be told from one, and may be shown as such.
+
+**Attacked.** Another model had a webhook's secret printed, with `whsec_` or of 24 bytes, and parts of a URL after a comma or with letters that JSON escapes. The tests have those now. A long path with many capitals and no dot is hidden too.

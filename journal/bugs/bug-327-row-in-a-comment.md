@@ -9,3 +9,5 @@
 **The test.** `a_row_that_is_appended_to_a_comment_is_refused` fails without it.
 
 **The cost.** A comment such as `# was ADDRESS,5` is refused.
+
+**Attacked.** Another model hid a row after a colon or a quotation mark in a comment, and in the last cell of a list's row. An address in a comment must now follow a space, and a row with several addresses must have the header's cells.

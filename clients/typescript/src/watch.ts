@@ -5,7 +5,7 @@ import { ensure, hasCode, Problem } from "./errors.js";
 import { Address, Hash, Included, type Receipt } from "./formats.js";
 import type { Api, Json } from "./http.js";
 import { checkInclusion, sharedNodes } from "./merkle.js";
-import { order, type Statement } from "./statement.js";
+import { blocksPassed, order, type Statement } from "./statement.js";
 import type { Outages } from "./objections.js";
 import { inTurns, type Steps } from "./steps.js";
 import { ABRIDGED, type Stretches } from "./stretches.js";
@@ -33,6 +33,8 @@ export function* readAddresses(given: Iterable<string>): Steps<Set<Address>> {
 export class Watchlist {
   /** By URL, so that no liar's id is asked of another. */
   readonly #ids = new Map<string, Hash>();
+  /** How the backlog has come lately. */
+  #pace = { blocks: 0, waitedMs: 0 };
   readonly #outages: Outages = new Map();
 
   constructor(
@@ -45,12 +47,25 @@ export class Watchlist {
   async page(from: string, signal?: AbortSignal): Promise<Statement> {
     order(from);
     const question = async (api: Api) => {
+      const began = performance.now();
       const page = await this.#fetch(api.sparing().inBackground(), from);
+      const waitedMs = performance.now() - began;
       await this.tip.refreshEpochs();
       const block = await this.stretches.complete(api, page.block, this.#outages);
-      return inTurns(this.#check(from, { ...page, block }), api.signal);
+      const checked = await inTurns(this.#check(from, { ...page, block }), api.signal);
+      return { checked, waitedMs, url: api.url };
     };
-    return this.tip.validators.ask(question, signal);
+    const { checked, waitedMs, url } = await this.tip.validators.ask(question, signal);
+    if (this.#lags(checked.more, blocksPassed(from, checked), waitedMs)) this.tip.validators.demote(url);
+    return checked;
+  }
+
+  /** Whether a backlog has come at under twice the pace of the chain, for long enough to try the next follower. */
+  #lags(hasBacklog: boolean, passed: number, tookMs: number): boolean {
+    const [blocks, waitedMs] = [this.#pace.blocks + passed, this.#pace.waitedMs + tookMs];
+    const isDue = waitedMs >= 4 * this.tip.validators.options.patienceMs;
+    this.#pace = hasBacklog && !isDue ? { blocks, waitedMs } : { blocks: 0, waitedMs: 0 };
+    return hasBacklog && isDue && blocks * this.tip.chain.genesis.parameters.slot_ms < 2 * waitedMs;
   }
 
   async #fetch(api: Api, from: string): Promise<Json> {

@@ -18,7 +18,7 @@ export const PAID_AT = 50;
 export const DATE_MS = 1_700_000_000_000;
 
 const proofs = new Map<number, FinalityProof>();
-function proofAt(height: number): FinalityProof {
+export function proofAt(height: number): FinalityProof {
   const time = { unix_ms: DATE_MS, leader_ms: DATE_MS, leap_ms: 0, leap_support: 0 };
   const header = { ...vectors.blocks[0].header, slot: height, height, time, transfers: 1, root: leaf(transfer) };
   const proof = proofs.get(height) ?? { header, descendants: [], finality: fastFinal(chain, chain.blockId(header)) };

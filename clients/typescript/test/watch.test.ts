@@ -1,8 +1,20 @@
 import assert from "node:assert/strict";
 import { test } from "node:test";
+import { setTimeout as sleep } from "node:timers/promises";
 import { Client } from "../src/index.js";
 import { TIMEOUT, serve } from "./harness.js";
-import { chain, nodeAt, NOT_FOUND, PAID_AT, receipt, shop, type Answer } from "./nodes.js";
+import {
+  balancer,
+  chain,
+  nodeAt,
+  NOT_FOUND,
+  PAID_AT,
+  proofAt,
+  receipt,
+  shop,
+  type Answer,
+  type Node,
+} from "./nodes.js";
 
 test("a watch gets on behind a round-robin balancer of three", TIMEOUT, async (context) => {
   const [{ block, ...included }, holders] = [receipt, new Set<number>()];
@@ -21,4 +33,21 @@ test("a watch gets on behind a round-robin balancer of three", TIMEOUT, async (c
   });
   const pages = new Client(chain, [url]).watch([shop], "1", context.signal);
   assert.deepEqual((await pages.next()).value.transfers, [receipt]);
+});
+
+test("a watch leaves a follower at which it does not catch up", TIMEOUT, async (context) => {
+  const follower =
+    (takesMs: number, asked: number[]): Node =>
+    async (url, request) => {
+      if (!url.pathname.startsWith("/v1/watchlists")) return nodeAt(60)(url, request);
+      if (request.method === "POST") return [200, { id: chain.id }];
+      const height = parseInt(url.searchParams.get("from")!);
+      asked.push(height);
+      await sleep(takesMs);
+      return [200, { block: proofAt(height), transfers: [], next: `${height + 1}.0`, more: true }];
+    };
+  const ofQuick: number[] = [];
+  const urls = [await balancer(context, [follower(500, [])]), await balancer(context, [follower(0, ofQuick)])];
+  for await (const { next } of new Client(chain, urls).watch([shop], "1", context.signal)) if (next === "16.0") break;
+  assert.notDeepEqual(ofQuick, []);
 });

@@ -47,7 +47,8 @@ impl Output {
     }
 
     pub(crate) fn error(self, error: &anyhow::Error) {
-        let text = format!("{error:#}");
+        // Before any letter of a secret is escaped.
+        let text = secrets::hide(&format!("{error:#}"));
         let (code, reason) = failure::code_and_reason(error);
         let data = json!({ "error": text, "code": code, "reason": reason });
         note(&if self.json { ascii(&data) } else { format!("error: {text}") });

@@ -74,7 +74,7 @@ impl ListTransfers {
         ensure!(self.until.is_none() || self.since < self.until, "--since must be before --until");
         let client = self.connection.client()?;
         // Receipts cannot be out of date, so a follower that is cut off still lists those that it has.
-        let (account, doubt) = match client.balance(&self.address).await {
+        let (account, doubt) = match patiently(|| client.balance(&self.address)).await {
             Ok(account) => (account, None),
             Err(error) => (client.balance_since(&self.address, 0).await?, Some(error)),
         };
@@ -97,7 +97,9 @@ impl ListTransfers {
             client.statement(&self.address, first).await?;
         }
         if let Some(since) = self.since {
-            first = first.max(Position::start_of(client.first_dated(since, first.height, through).await?));
+            first = first.max(Position::start_of(
+                patiently(|| client.first_dated(since, first.height, through)).await?,
+            ));
         }
         let mut left = self.newest.flatten().map_or(usize::MAX, NonZeroUsize::get);
         let (mut balance, mut header) = (i128::from(balance), self.csv.then_some(COLUMNS));
@@ -135,7 +137,7 @@ impl ListTransfers {
         let _spinner = (!out.json).then(|| spinner("Reading the statement"));
         while from.height <= through {
             let receipts;
-            (receipts, from) = self.page(client, from, through).await?;
+            (receipts, from) = patiently(|| client.statement_through(&self.address, from, through)).await?;
             for receipt in receipts {
                 let (payment, time) = (receipt.transfer.payment, receipt.block.header.time);
                 change += self.change(client.chain().money_at(receipt.block.header.height), &payment);
@@ -158,26 +160,6 @@ impl ListTransfers {
             }
         }
         Ok((rows, change))
-    }
-
-    /// A long statement can run into a proxy's limit on requests by itself, so it waits that out.
-    async fn page(
-        &self,
-        client: &Client,
-        from: Position,
-        through: Height,
-    ) -> Result<(Vec<Receipt>, Position), Error> {
-        let mut pauses = BUSY_PAUSES_S.into_iter();
-        loop {
-            match (client.statement_through(&self.address, from, through).await, pauses.next()) {
-                (Err(Error::Unanswered(faults)), Some(pause))
-                    if faults.iter().any(|it| it.1.code() == Some(Code::Busy)) =>
-                {
-                    tokio::time::sleep(Duration::from_secs(pause)).await;
-                }
-                (page, _) => return page,
-            }
-        }
     }
 
     fn is_listed(&self, receipt: &Receipt) -> bool {
@@ -250,6 +232,19 @@ impl ListTransfers {
             fee.to_string(),
         ])?;
         Ok(String::from_utf8(row.into_inner()?)?.trim_end().to_owned())
+    }
+}
+
+/// A long statement can run into a proxy's limit on requests by itself, so each step waits that out.
+async fn patiently<T, F: Future<Output = Result<T, Error>>>(step: impl Fn() -> F) -> Result<T, Error> {
+    let mut pauses = BUSY_PAUSES_S.into_iter();
+    loop {
+        match (step().await, pauses.next()) {
+            (Err(error), Some(pause)) if error.heard(Code::Busy) => {
+                tokio::time::sleep(Duration::from_secs(pause)).await
+            }
+            (outcome, _) => return outcome,
+        }
     }
 }
 

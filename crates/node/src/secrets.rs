@@ -10,8 +10,10 @@ use parking_lot::RwLock;
 use tidewater_client::Endpoint;
 
 const HIDDEN: &str = "[hidden as a possible secret]";
-/// A key has 64 letters in hex, and 43 in base64.
-const KEY_LETTERS: usize = 40;
+/// A webhook's shortest secret has so many.
+const KEY_LETTERS: usize = 32;
+/// A key has 64, and a reference 32.
+const HEX_KEY_LETTERS: usize = 40;
 /// A mistyped or wrapped key is in parts.
 const PART_LETTERS: usize = 24;
 
@@ -22,10 +24,13 @@ pub fn suspect(text: &str) {
     let words = text.split(|it: char| it.is_whitespace() || "\"'".contains(it));
     // A password may have a space or a comma in it.
     let urls = words.chain((!text.contains('\n')).then_some(text)).filter(|it| is_url(it));
-    let parts = urls.flat_map(|url| url.split(',')).map(str::trim);
-    let parts = parts.filter(|it| it.contains([':', '@']) && !is_public_url(it));
+    let is_secret = |part: &&str| part.contains([':', '@']) && !is_public_url(part);
+    let parts =
+        urls.flat_map(|url| url.split(',').map(str::trim).filter(is_secret).flat_map(move |it| [it, url]));
     let words = text.split(|it: char| !is_base64(it) && !"._-".contains(it));
-    let keys = words.map(|it| it.trim_matches(['.', '-'])).filter(|it| may_be_key(it, text));
+    let keys = words
+        .map(|it| it.trim_matches(['.', '-']).trim_start_matches("whsec_"))
+        .filter(|it| may_be_key(it, text));
     parts.chain(keys).for_each(condemn);
 }
 
@@ -70,7 +75,10 @@ fn may_be_key(word: &str, text: &str) -> bool {
     // Base64 has slashes, as a path has, but also many capitals, and mostly padding.
     let has_capitals = word.bytes().filter(u8::is_ascii_uppercase).count() * 5 > word.len();
     let is_path = || word.contains('/') && !has_capitals && !text.contains(&format!("{word}="));
-    word.len() >= KEY_LETTERS && word.chars().all(is_base64) && !is_address(word) && !is_path()
+    word.len() >= if word.bytes().all(|it| it.is_ascii_hexdigit()) { HEX_KEY_LETTERS } else { KEY_LETTERS }
+        && word.chars().all(is_base64)
+        && !is_address(word)
+        && !is_path()
 }
 
 fn is_base64(letter: char) -> bool {

@@ -34,7 +34,7 @@ fn parse(text: &str) -> Result<(Vec<Address>, Option<String>)> {
     let named = header.only(&ADDRESS)?;
     // A title has one cell, whatever it says.
     let is_table = filled(&header.cells) > 1;
-    let column = named.filter(|_| is_table);
+    let column = named.filter(|_| header.cells.len() > 1);
     // Under `deposit address`, another column's addresses may be strangers'.
     let (wants_one_column, mut first_column) = (is_table && !header.similar(&ADDRESS).is_empty(), None);
     for Record { line, cells, .. } in records(text, delimiter) {
@@ -65,12 +65,22 @@ fn parse(text: &str) -> Result<(Vec<Address>, Option<String>)> {
                         "several columns have addresses; name the one to watch `address`, with no other words"
                     );
                 }
+                // A comment after an address runs to the end of the line.
+                let is_next_comment =
+                    || cells.get(at + 1).is_some_and(|it| it.trim_start().starts_with("# "));
+                if addresses.len() > before
+                    && (uncommented(cell) != cell && mentions_address(cell) || is_next_comment())
+                {
+                    break;
+                }
             }
             ensure!(addresses.len() > before, "the row has no address; fill that in, or remove the row");
             // A comma in a name, or a cell that is left out, moves the others.
             let has_several = || cells.iter().filter(|it| mentions_address(it)).count() > 1;
             ensure!(
-                column.is_none_or(|it| it == 0) || cells.len() == header.cells.len() || !has_several(),
+                column.is_none_or(|it| it == 0 && cells.len() < header.cells.len())
+                    || cells.len() == header.cells.len()
+                    || !has_several(),
                 "the row has several addresses, and not the header's {} cells, so they may be in other columns",
                 header.cells.len()
             );
@@ -87,28 +97,38 @@ fn parse(text: &str) -> Result<(Vec<Address>, Option<String>)> {
     Ok((addresses, named.map_or_else(|| (header.line > 0).then(unnamed), |at| header.remark(&[at]))))
 }
 
-/// Of the rows above the first address, the earliest that is most like a header. Every row below it must have an address.
+/// Of the rows above the first address, the one that is most like a header. Every row below it must have an address.
 fn find_header<'a>(records: impl Iterator<Item = Record<'a>>) -> Option<Header> {
     let is_data =
         |cell: &str| mentions_address(cell) || is_failed_formula(cell) || candidates(cell).next().is_some();
-    let above = records.take_while(|it| is_comment(&it.cells) || !it.cells.iter().any(is_data));
-    let ranked = above.map(|it| Header { line: it.line, cells: it.cells }).filter_map(|it| {
-        let rank = match (is_comment(&it.cells), filled(&it.cells), !it.named(&ADDRESS).is_empty()) {
-            (false, 2.., true) => 0,
-            (true, 2.., true) => 1,
-            (false, 2.., false) => 2,
-            (false, 1, true) => 3,
-            (false, 1, false) => 4,
-            _ => return None,
-        };
-        Some((rank, it))
-    });
-    ranked.min_by_key(|(rank, _)| *rank).map(|(_, header)| header)
+    let mut records = records.filter(|it| filled(&it.cells) > 0).peekable();
+    let above =
+        std::iter::from_fn(|| records.next_if(|it| is_comment(&it.cells) || !it.cells.iter().any(is_data)));
+    let (comments, rows): (Vec<_>, Vec<_>) =
+        above.map(|it| Header { line: it.line, cells: it.cells }).partition(|it| is_comment(&it.cells));
+    let is_table = records.next().is_some_and(|it| it.cells.len() > 1);
+    let (is_wide, is_named) =
+        (|it: &&Header| filled(&it.cells) > 1, |it: &&Header| !it.named(&ADDRESS).is_empty());
+    (rows.iter().filter(is_wide).rfind(is_named))
+        .or(rows.last().filter(is_named))
+        .or(comments.iter().filter(is_wide).rfind(|it| is_table && !it.similar(&ADDRESS).is_empty()))
+        .or(rows.iter().find(is_wide))
+        .or(rows.iter().find(is_named))
+        .or(rows.first())
+        .cloned()
 }
 
-/// The words of a cell that are meant as addresses. A `#` after a space begins a comment.
+/// A `#` after a space begins a comment.
+fn uncommented(cell: &str) -> &str {
+    cell.match_indices('#')
+        .map(|(at, _)| &cell[..at])
+        .find(|it| it.ends_with(char::is_whitespace))
+        .unwrap_or(cell)
+}
+
+/// The words of a cell that are meant as addresses.
 fn candidates(cell: &str) -> impl Iterator<Item = &str> {
-    let words = cell.split(" #").take(1).flat_map(|it| it.split(|letter: char| !letter.is_alphanumeric()));
+    let words = uncommented(cell).split(|letter: char| !letter.is_alphanumeric());
     words.filter(|word| word.len() >= LONG_WORD_LETTERS || mentions_address(word))
 }
 
@@ -176,6 +196,34 @@ mod tests {
         assert_eq!(read("name,deposit address\nBo,@1\nCy,@2").unwrap(), BOTH);
         for text in ["deposit address,refund_to\n@1,@2", "name,refund_to,address\nBo, Inc,@2,@1"] {
             assert_eq!(read(text).expect_err(text).to_string(), "line 2", "{text:?}");
+        }
+    }
+
+    #[test]
+    fn a_row_that_is_appended_to_another_is_refused() {
+        for text in ["address,name\n@1,Ann@2,Bo", "@1\n# new:@2", "# a\n@1 # Ann\"@2\""] {
+            assert_eq!(read(text).expect_err(text).to_string(), "line 2", "{text:?}");
+        }
+    }
+
+    #[test]
+    fn no_address_in_a_comment_or_an_unnamed_column_is_watched() {
+        for text in
+            ["@1 # Ann, refunds go to @2", "address\n@1 # Ann, was @2", "@1\t# was @2", "address,\n@1,@2"]
+        {
+            assert_eq!(read(text).unwrap(), [BOTH[0]], "{text:?}");
+        }
+        assert!(read("# name,deposit address,refund_to\nAnn,@1,@2").is_err());
+    }
+
+    #[test]
+    fn a_title_or_a_comment_with_commas_is_no_header() {
+        for text in [
+            "# name, address, and owner\n@1",
+            "Shops, March\naddress\n@1",
+            "Address:,12 Main St\nname,address\nAnn,@1",
+        ] {
+            assert_eq!(read(text).unwrap(), [BOTH[0]], "{text:?}");
         }
     }
 }

@@ -31,10 +31,12 @@ pub(super) fn parse_amount(cell: &str, currency: Option<Currency>) -> Result<Non
     })
 }
 
-/// Whether `text` is the name of the chain's currency, or of a common one as it is usually written.
+/// Whether `text` is the name of the chain's currency, or of a common one.
 pub(super) fn is_currency(text: &str, currency: Option<Currency>) -> bool {
     let is_ours = currency.is_some_and(|it| it.code().eq_ignore_ascii_case(text));
-    is_ours || (1..=8).contains(&text.len()) && COMMON_CURRENCIES.split(' ').any(|it| it == text)
+    is_ours
+        || (1..=8).contains(&text.len())
+            && COMMON_CURRENCIES.split(' ').any(|it| it.eq_ignore_ascii_case(text))
 }
 
 /// The first word of `text` that is a currency.
@@ -54,8 +56,11 @@ pub(super) fn may_be_one_number(first: &str, second: &str, currency: Option<Curr
         3 => !rest.trim_start_matches(['-', '/', '_']).starts_with(char::is_alphanumeric),
         _ => false,
     };
-    let is_sum = second.trim_start().starts_with(|it| is_digit(it) || it == '-')
-        && currency_in(second, currency).is_some();
+    let decimals = second.trim_start();
+    let unit =
+        decimals.strip_prefix('-').unwrap_or(decimals.trim_start_matches(|it| is_digit(it) || it == '.'));
+    let is_sum =
+        unit != decimals && currency_in(unit, currency).is_some_and(|it| unit.trim_start().starts_with(it));
     first.trim_end().ends_with(is_digit)
         && (is_sum || is_group && (first.trim().len() <= 3 || second.starts_with('0')))
 }

@@ -11,6 +11,8 @@ use super::header::Header;
 use super::records::{Record, check_comment, check_quotes, filled, is_comment, mentions_address, quoted};
 use super::reference::read_reference;
 
+/// A first name and a country, which differ from currencies only in their capitals.
+const NAMES: [&str; 2] = ["Aud", "KR"];
 const REFERENCE: [&str; 3] = ["reference", "references", "ref"];
 
 /// One address and its amount.
@@ -48,7 +50,7 @@ pub(super) struct Columns {
     /// A payout's results have this, and their unpaid rows may be paid anew.
     outcomes: Vec<usize>,
     currencies: Vec<usize>,
-    /// The rows above the header.
+    /// What is written above the rows, and may name a currency.
     titles: String,
     /// No column from here on has a name.
     named: usize,
@@ -68,7 +70,9 @@ impl Columns {
                 let is_header = width > 1 && places[..2].iter().any(|it| !it.is_empty());
                 let is_as_usual = width <= 3 && (0..width).all(|at| places[at] == [at]);
                 doubtful = doubtful.or((is_header && !is_as_usual).then_some(line));
+                titles += if mentions_address(text) { "" } else { text };
             } else if let (Some(address), Some(amount)) = (header.only(&["address"])?, header.only(names)?) {
+                titles.extend(cells.iter().filter(|it| is_currency(it.trim(), None)));
                 return Ok(Self { titles, ..Self::under(header, address, amount, kind)? });
             } else {
                 titles += text;
@@ -79,7 +83,7 @@ impl Columns {
         }
         let reference = (kind == Kind::Payments).then_some(2);
         let named = 2 + usize::from(reference.is_some());
-        Ok(Self { amount: 1, reference, named, ..Self::default() })
+        Ok(Self { amount: 1, reference, named, titles, ..Self::default() })
     }
 
     fn under(header: Header, address: usize, amount: usize, kind: Kind) -> Result<Self> {
@@ -198,10 +202,17 @@ impl Columns {
         let cells = cells.iter().map(str::trim).enumerate().filter(|&(at, cell)| {
             match self.currencies.contains(&at) {
                 true => !cell.is_empty(),
-                false => is_doubtful && Some(at) != named_reference && is_currency(cell, currency),
+                false => {
+                    is_doubtful
+                        && Some(at) != named_reference
+                        && is_currency(cell, currency)
+                        && !NAMES.contains(&cell)
+                }
             }
         });
-        let above = currency_in(&self.titles, currency).filter(|_| is_doubtful);
+        let above = currency_in(&self.titles, currency).filter(|_| {
+            is_doubtful && !self.titles.contains(" cents") && !self.titles.contains("smallest unit")
+        });
         for cell in cells.map(|(_, cell)| cell).chain(above) {
             match currency {
                 Some(ours) if cell.eq_ignore_ascii_case(ours.code()) => ensure!(
@@ -213,7 +224,11 @@ impl Columns {
                     ours.format(1250)
                 ),
                 Some(ours) => {
-                    bail!("the row names the currency {}, and this chain's is {}", quoted(cell), ours.code())
+                    bail!(
+                        "the row or a title names the currency {}, and this chain's is {}",
+                        quoted(cell),
+                        ours.code()
+                    )
                 }
                 None => bail!(
                     "the row names the currency {}, and this chain has none; remove that column if amounts are in its smallest unit",

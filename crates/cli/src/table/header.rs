@@ -5,6 +5,7 @@ use csv::StringRecord;
 
 use super::records::{filled, quoted};
 
+#[derive(Clone)]
 pub(super) struct Header {
     pub(super) line: usize,
     pub(super) cells: StringRecord,

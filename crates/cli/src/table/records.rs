@@ -67,9 +67,10 @@ pub(super) fn check_comment(text: &str) -> Result<()> {
         .trim_start_matches(['#', '"', ' ', '\t'])
         .to_ascii_lowercase();
     let is_row = |(at, _)| {
-        let rest = comment[at..].trim_start_matches(char::is_alphanumeric);
-        let has_amount = matches!(rest.as_bytes(), [next, b'0'..=b'9', ..] if DELIMITERS.contains(next));
-        has_amount || comment[..at].ends_with(|it: char| it.is_alphanumeric() || ".)".contains(it))
+        let rest = comment[at..].trim_start_matches(char::is_alphanumeric).trim_start_matches(['"', ' ']);
+        let next = rest.strip_prefix(DELIMITERS.map(char::from)).unwrap_or_default();
+        let has_amount = next.trim_start_matches(['"', ' ']).starts_with(char::is_numeric);
+        has_amount || !comment[..at].trim_end_matches(['"', '(']).ends_with(char::is_whitespace)
     };
     ensure!(
         !comment.match_indices("tide1").filter(|&(at, _)| at > 0).any(is_row),

@@ -216,7 +216,14 @@ fn a_reference_that_only_begins_like_a_number_is_paid() {
 
 #[test]
 fn a_row_that_is_appended_to_a_comment_is_refused() {
-    for text in ["@1,5 # Ann@2,7", "@1,5 # Ann @2,7", "# so far (2027)@2,7\n@1,5", "#@1,5@2,7"] {
+    for text in [
+        "@1,5 # Ann@2,7",
+        "@1,5 # Ann @2,7",
+        "# so far (2027)@2,7\n@1,5",
+        "#@1,5@2,7",
+        "@1,5 # A \"@2\",\"7\"",
+        "# bonus:@2, 7",
+    ] {
         let error = format!("{:#}", read(text).expect_err(text));
         assert!(error.contains("line 1: a row may have run into a comment"), "{text:?}: {error}");
     }
@@ -247,4 +254,16 @@ fn other_doubts_of_an_amount_are_refused() {
 fn a_name_or_a_country_is_no_currency() {
     assert_pays("name,address,amount,country\nAud,@,1200,KR", 1200, "");
     assert_eq!(read("address,amount,team\n@1,5,CAD").unwrap().len(), 1);
+}
+
+#[test]
+fn a_currency_is_seen_in_any_case_and_in_a_comment_or_heading() {
+    for sum in ["250,50 Euros", "250,50 usd"] {
+        assert_refused(&format!("@,{sum}"), "may be one amount");
+    }
+    for text in ["@,1200,usd", "# amounts in USD\n@,1200", "In US Dollars\naddress,amount\n@,1200"] {
+        assert_refused(text, "this chain's is EUR");
+    }
+    assert_refused("address,amount, EUR\n@,1200", "may be whole EUR");
+    assert_pays("# in cents of EUR\n@,1200,2027-01 EUR pay", 1200, "2027-01 EUR pay");
 }

@@ -123,10 +123,10 @@ fn a_statement_by_date_is_found_from_afar_after_many_restarts_of_the_follower() 
 
 #[test]
 fn a_statement_waits_out_a_limit_on_requests() {
-    let (shop, pages) = (Shop::new(), AtomicUsize::new(0));
+    let (shop, pages) = (Shop::new(), [0, 0].map(AtomicUsize::new));
     let api = proxy(&shop, move |request, client| {
-        request.contains("/transfers?")
-            && pages.fetch_add(1, SeqCst) < 2
+        request.contains("/v1/accounts/")
+            && pages[usize::from(request.contains("/transfers?"))].fetch_add(1, SeqCst) < 2
             && refuse(client, tidewater_api::Code::Busy)
     });
     assert!(shop.folder.ok(&format!("statement {} {api}", shop.address)).contains("+1001 "));

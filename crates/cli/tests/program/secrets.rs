@@ -87,13 +87,15 @@ fn assert_hidden(folder: &Folder, values: &[String]) {
 
 #[test]
 fn no_argument_or_variable_shows_a_key() {
-    assert_hidden(&Folder::new(), &[format!("0x{HEX}0"), BASE64.into()]);
+    assert_hidden(&Folder::new(), &[format!("0x{HEX}0"), BASE64.into(), format!("whsec_{}", &BASE64[..32])]);
 }
 
 #[test]
 fn no_argument_or_variable_shows_a_password() {
-    let urls =
-        [format!("https://ana:{PASSWORD}/w@127.0.0.1:1"), format!("https://127.0.0.1:1/?key={PASSWORD}")];
+    let urls = [
+        format!("https://ana:{PASSWORD}/w@127.0.0.1:1"),
+        format!("https://127.0.0.1:1/?a=é,b&key={PASSWORD}"),
+    ];
     assert_hidden(&Folder::new(), &urls);
 }
 
