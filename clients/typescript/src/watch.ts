@@ -56,7 +56,7 @@ export class Watchlist {
       return { checked, waitedMs, url: api.url };
     };
     const { checked, waitedMs, url } = await this.tip.validators.ask(question, signal);
-    if (this.#lags(checked.more, blocksPassed(from, checked), waitedMs)) this.tip.validators.demote(url);
+    if (this.#lags(checked.more, Number(blocksPassed(from, checked)), waitedMs)) this.tip.validators.demote(url);
     return checked;
   }
 
