@@ -15,6 +15,7 @@ from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 from urllib.error import HTTPError
 
+from anchor_steps import check_anchor_steps
 from check_fixtures import PROGRAM
 from folders import essence
 from sandbox import (
@@ -205,7 +206,9 @@ def check(box: Sandbox) -> None:
 def main() -> None:
     if sys.argv[1:2] == ["--inside"]:
         with sandbox(PROGRAM, Path(sys.argv[2])) as box:
-            return check(box)
+            check(box)
+        with sandbox(PROGRAM, Path(sys.argv[2], "anchor")) as box:
+            return check_anchor_steps(box, Path(sys.argv[2], OLD))
     if len(sys.argv) != 2:
         sys.exit(__doc__)
     with tempfile.TemporaryDirectory(prefix="tidewater-") as folder:
