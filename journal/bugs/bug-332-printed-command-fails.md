@@ -9,3 +9,5 @@
 **The test.** `submit_finishes_a_run_that_died_just_after_saving_its_receipt` and `the_printed_command_works_for_a_receipt_whose_name_begins_with_a_dash` fail without it.
 
 **The cost.** Two runs of one transfer that overlap in that moment can both give 0.
+
+**A bug that this fix caused.** A devnet quoted its options as paths too, and so printed `run ./--config …` to start a dead validator again. It now quotes only their values. `a_devnet_prints_the_command_that_starts_a_dead_validator_again` fails without that.

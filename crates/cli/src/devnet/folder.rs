@@ -18,6 +18,11 @@ const OPENING_BALANCE: u64 = 1_000_000_000;
 /// Leaves room for 20 million accounts.
 const LEAST_BALANCE: u64 = 100;
 
+const ACCOUNT_KEYS: [&str; 2] = ["alice.key", "bob.key"];
+const DRAFT_FILE: &str = "genesis.draft.json";
+/// It is there while a chain is being made, and shows that the keys beside it are the devnet's own, and unused.
+const UNFINISHED_FILE: &str = "unfinished-devnet";
+
 /// A devnet's folder, locked against other devnets.
 pub(super) struct Folder {
     pub(super) path: PathBuf,
@@ -41,7 +46,7 @@ impl Folder {
     }
 
     pub(super) fn account_keys(&self) -> [PathBuf; 2] {
-        ["alice.key", "bob.key"].map(|name| self.path.join(name))
+        ACCOUNT_KEYS.map(|name| self.path.join(name))
     }
 
     pub(super) fn config(&self, validator: u16) -> PathBuf {
@@ -100,6 +105,7 @@ impl Folder {
             "the chain in {name} began with other rules of money; leave those options out, or choose another --dir"
         );
         self.check_ports(count, false)?;
+        self.finish()?;
         // Release 0.1.0 gave a devnet keys like an operator's.
         self.make_keys_local(&chain).map(|()| chain)
     }
@@ -133,6 +139,7 @@ impl Folder {
         let least_balance = if is_capped { 1 } else { LEAST_BALANCE };
         // Before any key is written, so that the folder stays usable.
         Money::of_genesis(PROTOCOL, least_balance, &settings)?;
+        self.begin()?;
         let fund = |path: &PathBuf| {
             let address = AccountKey::from_seed(&keys::new_seed(path)?).address();
             Ok(Allocation { address, balance: OPENING_BALANCE })
@@ -142,7 +149,7 @@ impl Folder {
         let members = (0..count).map(|validator| self.create_validator(validator)).collect::<Result<_>>()?;
 
         // The genesis gets its real name last, so that a folder which has one is whole.
-        let draft = self.path.join("genesis.draft.json");
+        let draft = self.path.join(DRAFT_FILE);
         let parameters = Parameters {
             least_balance,
             block_transfers,
@@ -166,7 +173,30 @@ impl Folder {
             .map(drop)?;
         }
         fs::rename(draft, self.genesis())?;
-        Ok(chain)
+        self.finish().map(|()| chain)
+    }
+
+    /// Clears away what an interrupted start has made. Files of the same names that it has not made are refused.
+    fn begin(&self) -> Result<()> {
+        let marker = self.path.join(UNFINISHED_FILE);
+        for entry in fs::read_dir(&self.path)? {
+            let entry = entry?;
+            let name = entry.file_name().to_string_lossy().into_owned();
+            let is_home = name.strip_prefix("validator-").is_some_and(|it| it.parse::<u16>().is_ok());
+            if is_home || [ACCOUNT_KEYS, [ACCOUNTS_FILE, DRAFT_FILE]].as_flattened().contains(&&*name) {
+                ensure!(marker.exists(), "{name} already exists");
+                if is_home { fs::remove_dir_all(entry.path()) } else { fs::remove_file(entry.path()) }?;
+            }
+        }
+        Ok(fs::write(marker, "")?)
+    }
+
+    fn finish(&self) -> Result<()> {
+        let marker = self.path.join(UNFINISHED_FILE);
+        if marker.exists() {
+            fs::remove_file(marker)?;
+        }
+        Ok(())
     }
 
     fn create_validator(&self, validator: u16) -> Result<Member> {

@@ -4,6 +4,7 @@ mod children;
 mod folder;
 mod welcome;
 
+use std::ffi::OsString;
 use std::net::SocketAddr;
 use std::path::PathBuf;
 use std::sync::Arc;
@@ -105,7 +106,11 @@ async fn serve(
         Some((node, status)) = children.next_exit() => return Err(anyhow!(obituary(folder, node, status))),
     }
     while let Some((node, status)) = children.next_exit().await {
-        let arguments: Vec<_> = node.arguments(folder, count).iter().map(|it| quote(it.as_ref())).collect();
+        // Options and their values take turns after the subcommand, and `quote` would make a path of an option.
+        let word = |(place, it): (usize, OsString)| {
+            if place % 2 == 1 { it.display().to_string() } else { quote(it.as_ref()) }
+        };
+        let arguments: Vec<_> = node.arguments(folder, count).into_iter().enumerate().map(word).collect();
         note(&obituary(folder, node, status));
         note(&format!("To start it again: {} {}", program(), arguments.join(" ")));
     }
@@ -131,16 +136,18 @@ fn confirm_disks(folder: &Folder, count: u16) -> Result<()> {
     Ok(())
 }
 
+/// The follower is the last of the `nodes`.
 async fn wait_until_healthy(nodes: &[Endpoint]) {
     let _spinner = spinner("Starting");
-    // One that a proposal has removed will never be healthy again.
-    let has_left = |status: &Status| status.membership.is_some_and(Membership::has_left);
+    let mut any_has_left = false;
+    // One that a proposal has removed will never be healthy again. Nor may the follower, whose source it is.
+    let mut is_ready = |status: Status| {
+        let has_left = status.membership.is_some_and(Membership::has_left);
+        any_has_left |= has_left;
+        status.healthy && status.height > 0 || has_left || any_has_left && status.validator.is_none()
+    };
     for node in nodes {
-        while !node
-            .status()
-            .await
-            .is_ok_and(|status| status.healthy && status.height > 0 || has_left(&status))
-        {
+        while !node.status().await.is_ok_and(&mut is_ready) {
             tokio::time::sleep(POLL_INTERVAL).await;
         }
     }

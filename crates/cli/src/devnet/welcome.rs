@@ -34,8 +34,8 @@ pub(super) async fn run(
     let transfer = client.sign(&alice, bob, AMOUNT, Reference(rand::random())).await?;
     let started = Instant::now();
     let receipt = match client.submit(&transfer).await {
-        // She may have spent her money since an earlier start.
-        Err(error) if error.heard(Code::InsufficientFunds) || error.heard(Code::BelowLeastBalance) => None,
+        // The balances may be anything since an earlier start.
+        Err(error) if Code::DECLINES.into_iter().any(|code| error.heard(code)) => None,
         outcome => Some(outcome.context("the first transfer failed")?),
     };
     let took_ms = started.elapsed().as_millis() as u64;
@@ -58,10 +58,8 @@ pub(super) async fn run(
         lines.push(format!("\nAlice paid Bob. Final, with a verified receipt, in {took_ms} ms."));
         lines.push(verify::describe(chain, receipt));
     } else {
-        lines.push(
-            "\nAlice has too little left to pay Bob. To pay with her key, send her some money first."
-                .to_owned(),
-        );
+        lines
+            .push("\nThe balances no longer let Alice pay Bob. The first command below says why.".to_owned());
     }
     lines.push(format!("\nThe dashboard is at {}/ and in another terminal, from this folder, try:", apis[0]));
     lines.extend(commands.iter().map(|command| format!("  {command}")));
