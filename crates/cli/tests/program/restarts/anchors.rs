@@ -275,3 +275,19 @@ fn a_link_to_the_file_system_of_the_data_folder_is_refused_whatever_the_config_s
         chain.folder.fails(&Chain::on(0, command), &["on the file system of the data folder"]);
     }
 }
+
+/// A folder in the place of the socket's note fails its write, as a full disk does.
+#[test]
+fn a_validator_that_could_not_write_at_its_start_can_be_confirmed_once_it_can() {
+    let mut chain = Chain::launched(1);
+    chain.kill(0..1);
+    chain.reboot(0..1);
+    chain.each(0..1, "rm v#/data/operator && mkdir v#/data/operator");
+    chain.start(0..1);
+    eventually("a warning", || chain.folder.read("0.log").contains("cannot reach this validator"));
+    chain.each(0..1, "rmdir v#/data/operator");
+    eventually("it listens", || {
+        fs::read(chain.folder.path("v0/data/operator")).is_ok_and(|it| !it.is_empty())
+    });
+    goes_on_when_confirmed(&mut chain);
+}
