@@ -197,6 +197,18 @@ class Proxy(unittest.TestCase):
         for path in ["/metrics", "/metrics?", "//metrics", "/%6detrics", "/./metrics", "https://127.0.0.1/metrics"]:
             self.assertIn(ask(self.connect(), path).status, (403, 404), path)
 
+    def test_known_issue_an_event_source_outlasts_a_restart_of_the_node(self):
+        """It asks again only after a 200. The failure is expected."""
+        stopped = self.enterContext(socket.socket())
+        stopped.bind(("127.0.0.1", 0))
+        with haproxy("orphan", {validator.removeprefix("http://"): f"127.0.0.1:{stopped.getsockname()[1]}"}) as orphan:
+            connection = http.client.HTTPSConnection("127.0.0.1", orphan, context=trust, timeout=300)
+            self.addCleanup(connection.close)
+            connection.request("GET", f"/v1/watchlists/{'00' * 32}/stream", headers={"accept": "text/event-stream"})
+            status = connection.getresponse().status
+        with self.assertRaisesRegex(AssertionError, "503 != 200"):
+            self.assertEqual(status, 200)
+
     def test_an_address_has_only_so_many_connections(self):
         held = [self.connect() for _ in range(CONNECTIONS)]
         self.assertRaises(OSError, self.connect)

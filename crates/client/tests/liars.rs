@@ -9,6 +9,8 @@ mod epochs;
 mod fake;
 #[path = "liars/freshness.rs"]
 mod freshness;
+#[path = "liars/known_issues.rs"]
+mod known_issues;
 
 use std::sync::Arc;
 use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};

@@ -318,4 +318,35 @@ mod tests {
         rig.outbox.on_link(0, true, 1);
         assert_eq!(rig.wait(1), [(2, 0)]);
     }
+
+    /// How many expire of a burst that fills 120 blocks and lives for 150. Each source has `room` for so many, and calls the rest busy.
+    fn expired_of_a_burst(room: usize) -> usize {
+        const BLOCK: usize = 5;
+        let (mut rig, mut queues) = (Rig::new(4), vec![Vec::new(); 4]);
+        let (id, mut unpaid) = (rig.test.chain.id(), 120 * BLOCK);
+        (0..unpaid).for_each(|it| assert_eq!(rig.submit_until(it as u128, 150), Admission::Pending));
+        for slot in 1..=150 {
+            for (source, mut sent) in rig.outbox.take_outgoing() {
+                sent.retain(|it| !queues.iter().any(|queue| queue.contains(it)));
+                queues[source].extend(sent);
+                queues[source].truncate(room);
+            }
+            let taken = std::iter::from_fn(|| queues.iter_mut().find_map(Vec::pop)).take(BLOCK);
+            let batch = Batch::new(&id, taken.collect());
+            let block = Block::seal(&id, slot, rig.ledger.tip(), 1, (&batch).into());
+            unpaid -= block.body().ids().len();
+            rig.ledger.finalize(&block).unwrap();
+            rig.outbox.on_final(&block);
+            (0..4).for_each(|source| rig.outbox.on_height(source, slot));
+            assert!(rig.outbox.review(&rig.ledger).is_empty());
+        }
+        unpaid
+    }
+
+    #[test]
+    #[should_panic(expected = "transfers expire beside empty blocks")]
+    fn a_burst_that_the_chain_has_room_for_is_paid_though_sources_are_busy() {
+        assert_eq!(expired_of_a_burst(usize::MAX), 0);
+        assert_eq!(expired_of_a_burst(30), 0, "transfers expire beside empty blocks");
+    }
 }

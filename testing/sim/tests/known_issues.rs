@@ -21,6 +21,13 @@ fn forecasts(scenario: Scenario) -> impl Iterator<Item = Forecast> {
     (1..=24).map(move |seed| forecast::run(Scenario { seed, ..scenario.clone() }, &options).unwrap())
 }
 
+/// A miss of over ten seconds is no known issue, and fails in other words.
+#[track_caller]
+fn assert_within_two_seconds(what: &str, ms: u64) {
+    assert!(ms <= 10_000, "far worse than is known: {ms} ms");
+    assert!(ms <= 2000, "{what} {ms} ms");
+}
+
 #[test]
 #[should_panic(expected = "were final in one round")]
 fn the_blocks_that_begin_an_overload_are_final_in_one_round() {
@@ -36,7 +43,7 @@ fn the_blocks_that_begin_an_overload_are_final_in_one_round() {
 #[should_panic(expected = "an outcome took")]
 fn a_region_that_was_cut_off_has_its_outcomes_within_two_seconds_of_the_heal() {
     for forecast in forecasts(scenario("cut-off-region.toml")) {
-        assert!(forecast.slot_decided_max_ms <= 2000, "an outcome took {} ms", forecast.slot_decided_max_ms);
+        assert_within_two_seconds("an outcome took", forecast.slot_decided_max_ms);
     }
 }
 
@@ -45,6 +52,7 @@ fn a_region_that_was_cut_off_has_its_outcomes_within_two_seconds_of_the_heal() {
 fn a_long_stretch_that_is_not_final_only_delays_transfers() {
     let load = vec![Step { seconds: 80.0, rate: 100.0 }];
     for forecast in forecasts(Scenario { load, ..scenario("relapse.toml") }) {
+        assert!(forecast.unanswered <= 6_000, "far worse than is known: {}", forecast.unanswered);
         assert!(forecast.unanswered == 0, "{} funded transfers expired", forecast.unanswered);
     }
 }
@@ -53,7 +61,7 @@ fn a_long_stretch_that_is_not_final_only_delays_transfers() {
 #[should_panic(expected = "the p99 is")]
 fn liars_questions_do_not_slow_machines_that_carry_no_more_than_the_pace() {
     for forecast in forecasts(pestered_at_the_limit()) {
-        assert!(forecast.p99_ms <= 2000, "the p99 is {} ms", forecast.p99_ms);
+        assert_within_two_seconds("the p99 is", forecast.p99_ms);
     }
 }
 
@@ -72,12 +80,13 @@ fn slow_syncs_leave_a_till_half_of_its_ten_seconds() {
 #[test]
 #[should_panic(expected = "was certified only after")]
 fn one_who_comes_back_over_a_thin_line_has_its_certificates_within_two_seconds() {
-    let mut others = Vec::new();
-    for violation in forecasts(scenario("thin-return.toml")).flat_map(|forecast| forecast.violations) {
-        assert!(!violation.contains("was certified only after"), "{violation}");
-        others.push(violation);
+    for Forecast { violations, .. } in forecasts(scenario("thin-return.toml")) {
+        let (late, others): (Vec<_>, Vec<_>) =
+            violations.iter().partition(|it| it.contains("was certified only after"));
+        // That returning leaders are skipped is known too.
+        assert!(others.iter().all(|it| it.contains("skipped")), "{others:?}");
+        assert!(late.is_empty(), "{late:?}");
     }
-    assert!(others.is_empty(), "{others:?}");
 }
 
 /// No promise covers this, for 39% is down. With no limit on the machines, these slots take under a second.
@@ -88,13 +97,13 @@ fn machines_at_their_limit_certify_within_two_seconds_though_every_vote_is_neede
         Some(Machines { per_machine: 10, machine_datagrams_per_s: Some(6_000), ..Machines::default() });
     let scenario = Scenario { validators: 40, forecast, ..scenario("forecast-stall-feeds-itself.toml") };
     for ms in forecasts(scenario).map(|it| it.slot_certified_max_ms) {
-        assert!(ms <= 2000, "a slot was certified after {ms} ms");
+        assert_within_two_seconds("a slot was certified after", ms);
     }
 }
 
 /// They have half of what `a_launch_on_machines_that_are_too_small_is_only_slow` has. Nobody is down, and nobody lies.
 #[test]
-#[should_panic(expected = "far too small")]
+#[should_panic(expected = "machines that are far too small made Some(")]
 fn machines_that_are_far_too_small_make_a_block_every_three_seconds() {
     let machines = Machines { per_machine: 10, machine_datagrams_per_s: Some(2_000), ..Machines::default() };
     let crowded = scenario("forecast-stall-feeds-itself.toml");
@@ -102,7 +111,7 @@ fn machines_that_are_far_too_small_make_a_block_every_three_seconds() {
     for seed in 1..=24 {
         let options = Options { threads: 2.try_into().ok(), ..Options::default() };
         let forecast = forecast::run(Scenario { seed, ..scenario.clone() }, &options);
-        let blocks = forecast.expect("machines that are far too small launch").figures["blocks"].as_u64();
+        let blocks = forecast.unwrap().figures["blocks"].as_u64();
         assert!(blocks >= Some(12), "machines that are far too small made {blocks:?} blocks in 36 s");
     }
 }

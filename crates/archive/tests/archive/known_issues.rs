@@ -29,3 +29,12 @@ fn old_blocks_give_way_at_the_first_sign_of_a_queue() {
     assert!(world.members[3].sent_bytes > 0);
     assert!(world.members[3].sent_bytes < 30_000_000 / 8, "live blocks have no room");
 }
+
+/// All have dropped the same blocks, and the fourth disk goes before the first has its shares again. On an old chain, days between
+/// disks are as few as a second is here.
+#[test]
+#[should_panic(expected = "these volumes are lost")]
+fn disks_that_are_emptied_faster_than_shares_are_remade_lose_no_block() {
+    let mut world = World::archived(&[1; 5], &[6_400; 48]);
+    assert_eq!(world.lost_to_disks_in_turn(1.0), [0; 0], "these volumes are lost");
+}

@@ -86,3 +86,16 @@ async fn a_source_that_always_trails_counts_again_after_a_lost_connection() {
     stage.world.sources_are_down.store(false, SeqCst);
     stage.status_when("it counts", |it| it.sources[0].height.is_some() && !it.sources[0].standing).await;
 }
+
+#[tokio::test]
+#[should_panic(expected = "it passes a barrier on a liar's word")]
+async fn half_of_the_sources_cannot_lower_a_barrier_while_the_rest_are_cut_off() {
+    let mut stage = Stage::new(3);
+    stage.follow(&[Conduct::Stale(3), Conduct::CutOff(3)]).await;
+    stage.status_when("it serves", |it| it.serving && it.height == 3).await;
+    stage.grow(10);
+    for _ in 0..6 {
+        let answer = ask(&stage, "?wait_ms=10000").await;
+        assert_ne!(answer, Ok(Barrier { height: 3 }), "it passes a barrier on a liar's word");
+    }
+}

@@ -110,6 +110,24 @@ async fn in_a_stall_a_transfer_is_pending() {
 }
 
 #[tokio::test]
+#[should_panic(expected = "a held transfer looks like one that never came")]
+async fn in_a_long_stall_a_look_up_tells_a_held_transfer_from_an_unknown_one() {
+    let mut cluster = Cluster::running(2).await;
+    cluster.stop(1);
+    let (held, unknown) = (cluster.transfer(0, 0, 1).await, cluster.transfer(0, 0, 2).await);
+    // A slow machine may say `busy`.
+    let body = serde_json::to_vec(&held).unwrap();
+    while cluster.send(0, "POST", "/v1/transfers?wait_ms=0", body.clone()).await.0.status() == 429 {}
+    cluster.wait_for(0, |status| status.since_final_ms > 2_500).await;
+    let [id, other] = [held, unknown].map(|it| it.id(&cluster.test.chain.id()));
+    let of_any_age = cluster.get(0, &format!("/v1/transfers/{id}?min_height=0")).await;
+    assert_eq!(of_any_age.json::<TransferStatus>(), TransferStatus::Pending { id });
+    let look_up = async |id| cluster.get(0, &format!("/v1/transfers/{id}")).await.0.into_body();
+    let (held, unknown) = tokio::join!(look_up(id), look_up(other));
+    assert_ne!(held, unknown, "a held transfer looks like one that never came");
+}
+
+#[tokio::test]
 async fn the_description_defines_all_that_it_refers_to() {
     let mut cluster = Cluster::new(1);
     cluster.start(0);

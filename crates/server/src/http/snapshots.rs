@@ -88,3 +88,27 @@ pub(super) async fn bundle(
     let bytes = api.room.hold(bytes.ok().flatten().ok_or_else(lacking)?, Some(room))?;
     Ok(([(CONTENT_TYPE, BINARY)], bytes).into_response())
 }
+
+#[cfg(test)]
+mod tests {
+    use tidewater_chain::Block;
+    use tidewater_chain::testing::TestChain;
+    use tidewater_ledger::Ledger;
+
+    use super::*;
+
+    /// Strangers ask for a bundle of each of the first two snapshots, and a follower for one of the third.
+    #[tokio::test(start_paused = true)]
+    #[should_panic(expected = "the follower's snapshot is gone")]
+    async fn strangers_cannot_take_every_loan() {
+        let (test, loans) = (TestChain::new(&[1]), Loans::default());
+        let mut ledger = Ledger::genesis(&test.chain, test.allocations.clone(), 0).unwrap();
+        for height in 1..=3 {
+            ledger
+                .finalize(&Block::seal(&test.chain.id(), height, ledger.tip(), 1, Default::default()))
+                .unwrap();
+            assert!(loans.find(height, [Image::new(ledger.snapshot()).into()].into_iter()).is_some());
+        }
+        assert!(loans.find(3, std::iter::empty()).is_some(), "the follower's snapshot is gone");
+    }
+}

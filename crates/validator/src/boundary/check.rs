@@ -108,3 +108,34 @@ fn refusal(error: &ProposalError) -> Finding {
         _ => Finding::Forged,
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use tidewater_chain::testing::TestChain;
+    use tidewater_chain::{Announcement, Change, Parameter};
+
+    use super::*;
+
+    /// What is made of a truly final change, whose kind is encoded as `tag`.
+    fn finding_for(tag: u8) -> Finding {
+        let (test, part) = (TestChain::new(&[1; 4]), Change::SetStake { member: 0, stake: 2 });
+        let (id, encoded) = (test.chain.id(), borsh::to_vec(&part).unwrap());
+        let proposal = test.propose(vec![part, Change::Set(Parameter::Protocol(2))]);
+        let EpochChangeProof { change, block } = test.announce(test.approve(proposal), 1, 1);
+        let mut bytes = borsh::to_vec(&change).unwrap();
+        let place = bytes.windows(encoded.len()).position(|it| it == encoded).unwrap();
+        bytes[place] = tag;
+        let Announcement::Reconfiguration(mut proof) = block else { unreachable!() };
+        proof.header.register = Hash::of(&[&Domain::Epoch.message(&id, &()), &bytes]);
+        proof.finality = test.finality(proof.header.id(&id));
+        bytes.extend(borsh::to_vec(&Announcement::Reconfiguration(proof)).unwrap());
+        EpochCheck { from: 1, task: Task::Fetched(Document::Proof(1), bytes) }.run(&*test.chain).finding
+    }
+
+    #[test]
+    #[should_panic(expected = "an honest peer is taken for a forger")]
+    fn a_final_change_of_an_unknown_kind_is_no_forgery() {
+        assert!(matches!(finding_for(2), Finding::Epoch(_)));
+        assert!(!matches!(finding_for(200), Finding::Forged), "an honest peer is taken for a forger");
+    }
+}

@@ -218,7 +218,7 @@ fn passes_without_a_snapshot(succession: Succession) {
 }
 
 #[test]
-#[should_panic(expected = "live once healed")]
+#[should_panic(expected = "4 finalizes nothing new")]
 fn needed_newcomers_join_though_snapshots_and_old_blocks_are_lost() {
     passes_without_a_snapshot(restart_before_newcomers());
 }

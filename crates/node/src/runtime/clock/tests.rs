@@ -66,6 +66,14 @@ fn a_brief_jump_back_in_a_stall_misdates_nothing_afterwards() {
     assert_eq!(errors_under(2, [(0, 0, -25), (1, -30, -26), (2, 0, -27)]), [0, -30, 0]);
 }
 
+/// As after an hour's power cut of machines that boot with the time of their shutdown.
+#[test]
+#[should_panic(expected = "the true time is doubted")]
+fn a_clock_that_boots_at_the_last_blocks_time_is_believed_once_it_is_set() {
+    let [_, error] = errors_under(2, [(0, -3_600, -3_600), (3, 0, -3_603)]);
+    assert_eq!(error, 0, "the true time is doubted");
+}
+
 mod under_protocol_1 {
     use std::fs;
 
