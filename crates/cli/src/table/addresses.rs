@@ -226,4 +226,10 @@ mod tests {
             assert_eq!(read(text).unwrap(), [BOTH[0]], "{text:?}");
         }
     }
+
+    #[test]
+    #[should_panic(expected = "the row has no address")]
+    fn a_title_with_a_comma_may_stand_above_a_header_that_names_no_address() {
+        assert_eq!(read("Exported,2027-01-09\nname,wallet\nAnn,@1").unwrap(), [BOTH[0]]);
+    }
 }
