@@ -11,3 +11,5 @@
 **The test.** `a_payable_transfer_goes_on_beside_one_of_its_sender_that_is_unpayable_or_has_expired` fails without it.
 
 **The cost.** A second look at the ledger for each transfer that fails. Of two transfers that fit the balance singly but not together, the later is still dropped.
+
+**Again, in a backlog.** A model that tested the fix, and wrote none of it, lost 41 of 100 payable transfers beside 12,000 others. A backlog is judged one in 16, so the 90 counted against the small ones for up to 16 blocks, also at the window's end, which we had wrongly trusted to catch this. So did a transfer that had been seen in a block that was then skipped. Now one that can be paid by itself is dropped only after a whole round of reviews has found nothing that was last judged before it. `a_payable_transfer_is_not_dropped_beside_one_that_has_yet_to_be_judged` fails without that. In a backlog such a verdict comes up to 16 blocks later. To keep them all until they expire would let an account with a trickle of funds fill the outbox, and to search for a sender's others would walk the whole backlog.

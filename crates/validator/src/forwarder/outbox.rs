@@ -2,8 +2,8 @@
 //!
 //! One that a final block leaves unpayable is set aside, and takes no room from others. A leader may still hold it and pay
 //! it, so it is judged again when that leader's window is over, and only then dropped. If it can be paid by then, it goes on
-//! as soon as a new one would find room. Clients decide how many transfers there are, so they are gone through a part at a
-//! time.
+//! as soon as a new one would find room. If it fails only beside its sender's others, it is kept until they too have been judged.
+//! Clients decide how many transfers there are, so they are gone through a part at a time.
 
 use std::cmp::Reverse;
 use std::collections::{HashMap, VecDeque};
@@ -103,6 +103,10 @@ pub(super) struct Outbox {
     /// Where the last review began. They go from the end down, for a removal moves the last transfer into the gap: so
     /// none is ever passed over.
     reviewed_from: usize,
+    /// All that counted towards their senders' sums in the last round of reviews had been judged at this height or later.
+    all_judged_at: Height,
+    /// The same for the parts of this round so far.
+    parts_judged_at: Height,
     finals_by_block: VecDeque<usize>,
     congested_until: Time,
 }
@@ -113,6 +117,8 @@ impl Outbox {
             pending: IndexMap::with_hasher(FixedState::with_seed(seed)),
             tally: Tally { senders: HashMap::with_hasher(FixedState::with_seed(seed)), waiting: 0 },
             reviewed_from: 0,
+            all_judged_at: 0,
+            parts_judged_at: Height::MAX,
             finals_by_block: VecDeque::new(),
             congested_until: Time::ZERO,
         }
@@ -286,8 +292,12 @@ impl Outbox {
         let mut dropped = Vec::new();
         missing.retain(|id| {
             self.reconsider(ledger, id, full_block).unwrap_or(Ok(true)).unwrap_or_else(|rejection| {
-                self.remove(id);
-                dropped.push((*id, rejection));
+                let Pending { transfer, judged_at, .. } = &self.pending[id];
+                if *judged_at <= self.all_judged_at || ledger.check_funds(&transfer.payment, (0, 0)).is_err()
+                {
+                    self.remove(id);
+                    dropped.push((*id, rejection));
+                }
                 false
             })
         });
@@ -300,7 +310,7 @@ impl Outbox {
         self.reviewed_from = places.start;
         let one_in = if self.tally.waiting > REVIEWED_AT_ONCE { SAMPLED_ONE_IN } else { 1 };
         let (mut expired, mut sample, mut rest) = (Vec::new(), Vec::new(), Vec::new());
-        for (place, (id, pending)) in places.clone().zip(&self.pending[places]).rev() {
+        for (place, (id, pending)) in places.clone().zip(&self.pending[places.clone()]).rev() {
             if pending.transfer.payment.expires <= height {
                 expired.push(*id);
             } else if pending.stage == Stage::Waiting && pending.judged_at < height {
@@ -321,6 +331,12 @@ impl Outbox {
                     self.tally.restage(&mut self.pending[place], Stage::Waiting);
                 }
             }
+        }
+        let counted = self.pending[places].values().filter(|it| it.stage != Stage::Unpayable);
+        self.parts_judged_at =
+            counted.map(|it| it.judged_at).fold(self.parts_judged_at.min(height), Height::min);
+        if self.reviewed_from == 0 {
+            self.all_judged_at = std::mem::replace(&mut self.parts_judged_at, Height::MAX);
         }
         expired.iter().for_each(|id| _ = self.remove(id));
         expired

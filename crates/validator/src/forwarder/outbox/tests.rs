@@ -136,6 +136,35 @@ fn a_payable_transfer_goes_on_beside_one_of_its_sender_that_is_unpayable_or_has_
 }
 
 #[test]
+fn a_payable_transfer_is_not_dropped_beside_one_that_has_yet_to_be_judged() {
+    for (backlog, is_in_lost_block) in [(3 * REVIEWED_AT_ONCE, false), (0, true)] {
+        let mut desk = Desk::new();
+        // The first byte of an id sets its turn in a backlog: the large one's comes last, and the small one's first.
+        let [large, small] = [0, SAMPLED_ONE_IN as u8 - 1].map(|byte| tidewater_chain::Hash([byte; 32]));
+        let take = |desk: &mut Desk, id: Option<TransferId>, sender, amount| {
+            let transfer = desk.transfer([sender, 1], amount, 100);
+            desk.outbox.insert(id.unwrap_or(transfer.id(&desk.test.chain.id())), transfer, 0);
+        };
+        take(&mut desk, Some(large), 0, 9_000);
+        (0..backlog).for_each(|_| take(&mut desk, None, 2, 1));
+        take(&mut desk, Some(small), 0, 1_000);
+        desk.outbox.dispatch(Time::ZERO, Window(1), &[large, small]);
+        if is_in_lost_block {
+            desk.outbox.see(1, &[large]);
+        }
+        desk.pay_elsewhere([0, 1], BALANCE - 5_000);
+        let mut dropped = 0;
+        for _ in 0..=SAMPLED_ONE_IN {
+            desk.review_all();
+            dropped += desk.end_window().len();
+            desk.outbox.recall(vec![large]);
+            desk.pay_elsewhere([3, 1], LEAST);
+        }
+        assert_eq!((dropped, desk.outbox.is_waiting(&small)), (1, true), "beside {backlog}");
+    }
+}
+
+#[test]
 fn a_sender_may_empty_its_account_in_two_steps_if_some_order_allows_it() {
     for (amounts, kept) in [([50, 950], 2), ([LEAST - 1; 2], 0)] {
         let mut desk = Desk::new();
