@@ -18,3 +18,5 @@
 | every 2.7 s, 9 reads | 1.0 and 3.8 ms | 5.2 and 9.3 ms |
 
 **Other ways, and wrong guesses.** The greatest age among several leaders' blocks would still trust the node's own clock.
+
+**What the fix broke.** A model that tested the fix, and wrote none of it, got no plain read from 112 healthy validators on slots of 60 s. Barriers had [never passed there](bug-290-barriers-on-long-slots.md), and now every read needed one. That page has the fix and its test. The tester also saw the cost above: a follower with two of its three sources dead refuses plain reads within 3 s, though it has every block and `/health` is still 200.

@@ -22,7 +22,7 @@ use tidewater_votor::SKIP_AHEAD_WINDOWS;
 
 use crate::context::Context;
 use crate::lifecycle::{Calls, Lifecycle};
-use crate::policy::barrier::{OPEN_ROUNDS, QUESTION_LIFE, SMALL_INTERVALS, TIME_PER_PEER};
+use crate::policy::barrier::{OPEN_ROUNDS, QUESTION_LIFE, RETRY, SMALL_INTERVALS, TICK, TIME_PER_PEER};
 use crate::view::View;
 use crate::{Command, Counter, Hello, Message, Recipients, Time, Welcome};
 
@@ -31,6 +31,7 @@ pub(crate) struct Barrier {
     /// The last question, if it came after the last round began.
     waiting: Option<u64>,
     asked_at: Time,
+    ticked_at: Time,
     /// Those that have not passed, oldest first. Only the last sends hellos.
     rounds: Vec<Round>,
     /// When the last round began that has sent any.
@@ -77,8 +78,14 @@ impl Barrier {
         }
     }
 
-    /// To be called on every tick.
+    /// When it needs a tick, if the validator's own has not come by then.
+    pub(crate) fn deadline(&self) -> Option<Time> {
+        (self.waiting.is_some() || !self.rounds.is_empty()).then(|| self.ticked_at + TICK)
+    }
+
+    /// To be called on every tick, and at the [deadline](Self::deadline).
     pub(crate) fn tick(&mut self, cx: &mut Context, view: View, lifecycle: &Lifecycle) {
+        self.ticked_at = cx.now;
         if cx.now >= self.asked_at + QUESTION_LIFE {
             (self.waiting, self.rounds) = (None, Vec::new());
         }
@@ -138,7 +145,7 @@ impl Barrier {
 
 /// While a round is open, a peer is sent a hello so seldom.
 fn retry_interval(cx: &Context, committee: &Committee) -> Duration {
-    cx.spaced(cx.timing.hello_interval).max(interval(cx, committee))
+    cx.spaced(RETRY).max(interval(cx, committee))
 }
 
 /// The least time from the start of one round to that of the next.
