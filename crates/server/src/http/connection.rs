@@ -1,8 +1,8 @@
 //! Which lane a connection runs in, and which connection goes when there are too many.
 
-use std::cmp::Reverse;
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, VecDeque};
 use std::future::poll_fn;
+use std::iter::from_fn;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU16, Ordering::Relaxed};
 use std::task::{Context, Poll};
@@ -29,6 +29,8 @@ const LONGEST_CLAIM_WITHOUT: Duration = Duration::from_secs(5);
 const PLACES_PER_NEWCOMER: usize = 8;
 /// An address that holds more than one place in this many is the first to lose one, unless that has a claim by credit.
 const PLACES_PER_ADDRESS: usize = 64;
+/// When all are taken, one place in this many is freed at once. A look at all for each newcomer could not keep up with a flood.
+const PLACES_PER_CLOSED: usize = 128;
 /// So many may have been told to close and still hold their sockets.
 const MOST_CLOSING: usize = 64;
 /// While the desk is short of room, this is how often those who hoard it are looked for.
@@ -143,24 +145,37 @@ impl Connections {
         let _socket = self.sockets.clone().acquire_owned().await.expect("it is never closed");
         let (mut open, connection) = (self.open.lock(), Arc::new(Connection::new(origin, now)));
         if open.len() >= self.places {
-            let older = open.range(..number.saturating_sub((self.places / PLACES_PER_NEWCOMER) as u64));
-            let mut held = vec![0_u16; 1 << u16::BITS];
-            open.values().for_each(|it| held[usize::from(it.origin.load(Relaxed))] += 1);
-            let share = self.places.div_ceil(PLACES_PER_ADDRESS);
-            let excess = |it: &Connection| {
-                let excess = usize::from(held[usize::from(it.origin.load(Relaxed))]).saturating_sub(share);
-                let is_paying = || it.caller.credit().is_left() && now < it.state.lock().claim_ends;
-                if excess > 0 && is_paying() { 0 } else { excess }
-            };
-            let weakest = older
-                .min_by_key(|(_, it)| (Reverse(excess(it)), it.state.lock().claim_ends))
-                .map(|(&number, _)| number);
-            weakest.and_then(|it| open.remove(&it)).inspect(|it| it.close());
-            self.metrics.count_drops("connections", weakest.iter().len());
+            self.make_room(&mut open, number, now);
         }
         open.insert(number, connection.clone());
         self.metrics.connections.set(open.len() as i64);
         Place { connection, number, all: self.clone(), _socket }
+    }
+
+    /// Closes the weakest few of those that came well before the newcomer `number`.
+    fn make_room(&self, open: &mut BTreeMap<u64, Arc<Connection>>, number: u64, now: Instant) {
+        let mut held = vec![0_u16; 1 << u16::BITS];
+        open.values().for_each(|it| held[usize::from(it.origin.load(Relaxed))] += 1);
+        let share = self.places.div_ceil(PLACES_PER_ADDRESS) as u16;
+        let older = open.range(..number.saturating_sub((self.places / PLACES_PER_NEWCOMER) as u64));
+        let mut weakest = Vec::from_iter(older.map(|(&number, it)| (it.state.lock().claim_ends, number, it)));
+        weakest.sort_unstable_by_key(|&(claim_ends, number, _)| (claim_ends, number));
+        let mut in_excess = BTreeMap::<usize, VecDeque<u64>>::new();
+        for &(claim_ends, number, it) in &weakest {
+            let origin = usize::from(it.origin.load(Relaxed));
+            if held[origin] > share && !(it.caller.credit().is_left() && now < claim_ends) {
+                in_excess.entry(origin).or_default().push_back(number);
+            }
+        }
+        let of_largest_holders = from_fn(|| {
+            in_excess.retain(|&origin, numbers| held[origin] > share && !numbers.is_empty());
+            let (&origin, numbers) = in_excess.iter_mut().max_by_key(|(origin, _)| held[**origin])?;
+            held[origin] -= 1;
+            numbers.pop_front()
+        });
+        let in_turn = of_largest_holders.chain(Vec::from_iter(weakest.iter().map(|&(_, number, _)| number)));
+        let closed = in_turn.filter_map(|it| open.remove(&it)).take(self.places.div_ceil(PLACES_PER_CLOSED));
+        self.metrics.count_drops("connections", closed.map(|it| it.close()).count());
     }
 
     /// A client may read as slowly as it likes, until others need the seats that its answers take.
@@ -225,6 +240,28 @@ mod tests {
         };
         let places = Vec::from_iter((0..100).map(arrive));
         assert!(places[70].connection.lane(now).is_some());
+    }
+
+    /// Address 1 has the strongest claims, and two connections more than its share.
+    #[test]
+    fn one_look_at_all_connections_makes_room_for_many_and_takes_no_address_below_its_share() {
+        let (all, now) = (Connections::new(1024, Arc::default()), Instant::now());
+        let arrive = |number: u64| {
+            let origin = if number < 18 { 1 } else { number as u16 };
+            let place = all.admit(number, origin, now).now_or_never().unwrap();
+            place.connection.lane(if origin == 1 { now + PAUSE } else { now });
+            place
+        };
+        let closed = |places: &[Place]| {
+            Vec::from_iter(
+                places.iter().filter(|it| it.connection.state.lock().is_closed).map(|it| it.number),
+            )
+        };
+        let mut places = Vec::from_iter((0..1024).map(arrive));
+        for number in 1024..1032 {
+            places.push(arrive(number));
+            assert_eq!(closed(&places), [0, 1, 18, 19, 20, 21, 22, 23]);
+        }
     }
 
     #[test]
