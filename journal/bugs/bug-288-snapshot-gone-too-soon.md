@@ -11,3 +11,5 @@
 **The test.** `an_offer_does_not_go_stale_while_a_silent_source_has_its_chance` and `a_snapshot_that_is_being_fetched_outlasts_its_time_on_the_shelf_but_not_for_ever` fail without it.
 
 **The cost.** Up to two more snapshots in a validator's memory. Strangers can take both loans, and a follower then fares as before.
+
+**Again, beside another client.** A model that tested the fix, and wrote none of it, took both loans by asking for one bundle a second, and no follower started in 160 s. Now the loans go to the snapshots of which the most different bundles were sent in the last 20 s. `a_download_gets_and_keeps_a_loan_beside_clients_that_read_no_further` fails without that. One loan for each address would not help a follower that shares its address, and to end idle loans would hand them back to the same client. A third download that is slower than two others still has no loan, and `three_snapshots_can_be_fetched_at_once` is expected to fail.

@@ -1,5 +1,7 @@
 //! Certified snapshots, for a follower to start from.
 
+use std::cmp::Reverse;
+use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -12,7 +14,7 @@ use tidewater_api::{BINARY, Code, Problem};
 use tidewater_chain::{Height, SnapshotCertificate};
 use tidewater_snapshot::{Bundle, Image};
 use tokio::task::spawn_blocking;
-use tokio::time::sleep;
+use tokio::time::{Instant, sleep};
 
 use super::Shared;
 use super::failure::Reply;
@@ -25,30 +27,51 @@ pub(super) const BUNDLES_WAITING: usize = 6;
 pub const SNAPSHOT_LOAN: Duration = Duration::from_secs(120);
 /// Each can come to hold as much memory as the ledger.
 const MOST_LOANS: usize = 2;
+/// The loans go to the snapshots of which the most different bundles were sent in so long. A follower waits no longer for one.
+const DEMAND_SPAN: Duration = Duration::from_secs(20);
 
 /// The snapshots that are being fetched.
 #[derive(Clone, Default)]
-pub(super) struct Loans(Arc<Mutex<Vec<Arc<Image>>>>);
+pub(super) struct Loans(Arc<Mutex<Book>>);
+
+#[derive(Default)]
+struct Book {
+    lent: Vec<Arc<Image>>,
+    /// When each bundle was last sent.
+    sent_at: BTreeMap<(Height, u32), Instant>,
+}
 
 impl Loans {
     /// The snapshot of `height`, if it is on loan or on the `shelf`.
     fn find(&self, height: Height, mut shelf: impl Iterator<Item = Arc<Image>>) -> Option<Arc<Image>> {
-        let mut lent = self.0.lock();
+        let Book { lent, sent_at } = &mut *self.0.lock();
         if let Some(image) = lent.iter().find(|it| it.height() == height) {
             return Some(image.clone());
         }
         let image = shelf.find(|it| it.height() == height)?;
+        sent_at.retain(|_, at| at.elapsed() < DEMAND_SPAN);
+        let demand = |height| sent_at.range((height, 0)..=(height, u32::MAX)).count();
+        lent.sort_by_key(|it| Reverse(demand(it.height())));
+        if lent.len() == MOST_LOANS
+            && let Some(ousted) = lent.pop_if(|it| demand(it.height()) < demand(height).max(1))
+        {
+            spawn_blocking(|| drop(ousted));
+        }
         if lent.len() < MOST_LOANS {
             lent.push(image.clone());
-            tokio::spawn(self.clone().end_later(image.clone()));
+            tokio::spawn(self.clone().end_later(height));
         }
         Some(image)
     }
 
-    async fn end_later(self, image: Arc<Image>) {
+    fn on_sent(&self, height: Height, index: u32) {
+        self.0.lock().sent_at.insert((height, index), Instant::now());
+    }
+
+    async fn end_later(self, height: Height) {
         sleep(SNAPSHOT_LOAN).await;
-        self.0.lock().retain(|it| it.height() != image.height());
-        spawn_blocking(|| drop(image));
+        let ended = Vec::from_iter(self.0.lock().lent.extract_if(.., |it| it.height() == height));
+        spawn_blocking(|| drop(ended));
     }
 }
 
@@ -64,7 +87,7 @@ pub(super) async fn latest_snapshot(State(api): Shared) -> Reply<Json<SnapshotCe
 
 /// 512 pages of a snapshot, with their path to its root.
 ///
-/// A validator keeps a snapshot for about a replay window, or for two minutes after it is first asked for.
+/// A validator keeps a snapshot for about a replay window, or for up to two minutes while it is being fetched.
 #[utoipa::path(get, path = "/v1/snapshots/{height}/{index}", tag = "chain",
     params(("height" = u64, Path), ("index" = u32, Path, maximum = 4_294_967_295_u32)),
     responses((status = 200, description = "The bundle", content(("application/octet-stream")))))]
@@ -83,6 +106,7 @@ pub(super) async fn bundle(
     let room = api.room.reserve().await?;
     api.upload.wait_to_send(Bundle::BYTES).await;
     drop(turn);
+    api.loans.on_sent(height, index);
     let image = image().await?;
     let bytes = spawn_blocking(move || Some(Bundle::of(&image, index)?.encode())).await;
     let bytes = api.room.hold(bytes.ok().flatten().ok_or_else(lacking)?, Some(room))?;
@@ -91,24 +115,49 @@ pub(super) async fn bundle(
 
 #[cfg(test)]
 mod tests {
+    use std::iter::{empty, once};
+
     use tidewater_chain::Block;
     use tidewater_chain::testing::TestChain;
     use tidewater_ledger::Ledger;
 
     use super::*;
 
-    /// Strangers ask for a bundle of each of the first two snapshots, and a follower for one of the third.
-    #[tokio::test(start_paused = true)]
-    #[should_panic(expected = "the follower's snapshot is gone")]
-    async fn strangers_cannot_take_every_loan() {
+    /// Snapshots 1, 2 and so on are on the shelf in turn, each for so many seconds, and these of their bundles are fetched.
+    /// Returns those that can be had afterwards.
+    async fn kept_after(turns: &[(u64, &[u32])]) -> Vec<Height> {
         let (test, loans) = (TestChain::new(&[1]), Loans::default());
-        let mut ledger = Ledger::genesis(&test.chain, test.allocations.clone(), 0).unwrap();
-        for height in 1..=3 {
+        let mut ledger = Ledger::genesis(&test.chain, test.allocations.iter().copied(), 0).unwrap();
+        for (height, &(seconds, bundles)) in (1..).zip(turns) {
             ledger
                 .finalize(&Block::seal(&test.chain.id(), height, ledger.tip(), 1, Default::default()))
                 .unwrap();
-            assert!(loans.find(height, [Image::new(ledger.snapshot()).into()].into_iter()).is_some());
+            let image = Arc::new(Image::new(ledger.snapshot()));
+            for &index in bundles {
+                loans.on_sent(height, index);
+                loans.find(height, once(image.clone())).unwrap();
+            }
+            sleep(Duration::from_secs(seconds)).await;
         }
-        assert!(loans.find(3, std::iter::empty()).is_some(), "the follower's snapshot is gone");
+        (1..=ledger.tip().height).filter(|&height| loans.find(height, empty()).is_some()).collect()
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn a_download_gets_and_keeps_a_loan_beside_clients_that_read_no_further() {
+        let (glance, download) = ((2, &[0; 9][..]), (2, &[0, 1, 2][..]));
+        assert_eq!(kept_after(&[glance, glance, download, glance, glance]).await, [1, 3]);
+        let finished = (21, &[0, 1, 2, 3][..]);
+        assert_eq!(kept_after(&[finished, finished, download]).await, [1, 3]);
+    }
+
+    mod known_issues {
+        use super::*;
+
+        #[tokio::test(start_paused = true)]
+        #[should_panic(expected = "the slowest has no loan")]
+        async fn three_snapshots_can_be_fetched_at_once() {
+            let kept = kept_after(&[(2, &[0, 1, 2]), (2, &[0, 1, 2]), (2, &[0, 1])]).await;
+            assert!(kept.contains(&3), "the slowest has no loan");
+        }
     }
 }
