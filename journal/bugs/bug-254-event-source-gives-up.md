@@ -11,3 +11,5 @@
 **The test.** `an_event_source_is_refused_only_for_a_reason_that_will_not_pass` fails without it.
 
 **The cost.** Such a client sees the reason only as a comment.
+
+**The blank line.** A model that tested the fix, and wrote none of it, recalled that by the standard, a blank line on a new stream clears the reader's last id. The answer now has none, which `a_passing_refusal_has_no_blank_line_that_would_clear_the_readers_place` holds. No browser was tried.

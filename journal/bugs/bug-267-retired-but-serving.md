@@ -14,3 +14,5 @@
 
 **Other ways, and wrong guesses.** A guard for the retired alone was not enough: the second test showed that a leaver with an empty disk never retires, and named the founders. To refuse whenever a node does not serve would take the table from operators in a launch or a stall. So one that is behind on its own disk can still name the committee before, with its epoch.
 Retirement is still a flag beside `Life`, and not one of its states.
+
+**Open streams.** A model that tested the fix, and wrote none of it, read that `/v1/events` stayed open and silent at a retirement. It now ends, and `a_stream_of_events_ends_when_the_validator_retires` fails without that.

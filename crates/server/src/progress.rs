@@ -192,12 +192,17 @@ impl Progress {
     /// The chain goes on from `height`. The blocks up to it will not be announced, so every stream of events ends.
     pub fn leap(&self, height: Height) {
         self.announced.store(height, SeqCst);
+        self.end_events();
+    }
+
+    fn end_events(&self) {
         *self.events.lock() = broadcast::Sender::new(MAX_UNREAD_EVENTS);
     }
 
-    /// The backend no longer follows the chain, so those who wait for a transfer must ask elsewhere.
+    /// The backend no longer follows the chain, so those who wait for a transfer or for events must ask elsewhere.
     pub fn retire(&self) -> anyhow::Result<()> {
         self.is_retired.store(true, SeqCst);
+        self.end_events();
         self.notify(Notice::DroppedAll(Admission::CatchingUp))
     }
 

@@ -23,5 +23,20 @@ pub(super) fn keep_trying(response: Response) -> Response {
     let status = std::mem::replace(&mut head.status, StatusCode::OK);
     head.headers.remove(CONTENT_LENGTH);
     head.headers.insert(CONTENT_TYPE, HeaderValue::from_static(EVENT_STREAM));
-    Response::from_parts(head, format!(": {status}\n\n").into())
+    // A blank line would end an event that has no id, and by the standard that clears the reader's `Last-Event-ID`.
+    Response::from_parts(head, format!(": {status}\n").into())
+}
+
+#[cfg(test)]
+mod tests {
+    use axum::body::to_bytes;
+    use axum::response::IntoResponse;
+
+    use super::*;
+
+    #[tokio::test]
+    async fn a_passing_refusal_has_no_blank_line_that_would_clear_the_readers_place() {
+        let answer = keep_trying((StatusCode::SERVICE_UNAVAILABLE, [(RETRY_AFTER, "1")]).into_response());
+        assert_eq!(to_bytes(answer.into_body(), usize::MAX).await.unwrap(), ": 503 Service Unavailable\n");
+    }
 }

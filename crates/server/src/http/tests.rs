@@ -18,18 +18,23 @@ async fn whole(response: Response) -> Bytes {
     timeout(Duration::from_secs(60), body).await.expect("the answer ends").unwrap()
 }
 
+/// The types of the answers to a line that is taken, and then dropped.
+async fn answers_when_dropped(scene: &Scene, verdict: Admission) -> Vec<Value> {
+    let line = to_json(&scene.test.transfer(0, 1, 1, 0, 250));
+    let stream = scene.ask(Asker::default(), "/v1/transfers/stream", Some(line)).await;
+    sleep(Duration::from_secs(1)).await;
+    scene.backend.progress.notify(Notice::DroppedAll(verdict)).unwrap();
+    let lines = whole(stream).await;
+    let events = serde_json::Deserializer::from_slice(&lines).into_iter::<Value>();
+    let types = events.map(|it| it.unwrap()["type"].take()).filter(|it| it != "heartbeat");
+    types.collect()
+}
+
 #[tokio::test(start_paused = true)]
 async fn a_line_that_was_taken_is_never_called_rejected() {
     let scene = Scene::new().await;
     for verdict in [Admission::Banned, Admission::CatchingUp, Admission::InsufficientFunds] {
-        let line = to_json(&scene.test.transfer(0, 1, 1, 0, 250));
-        let stream = scene.ask(Asker::default(), "/v1/transfers/stream", Some(line)).await;
-        sleep(Duration::from_secs(1)).await;
-        scene.backend.progress.notify(Notice::DroppedAll(verdict)).unwrap();
-        let lines = whole(stream).await;
-        let events = serde_json::Deserializer::from_slice(&lines).into_iter::<Value>();
-        let types = events.map(|it| it.unwrap()["type"].take()).filter(|it| it != "heartbeat");
-        assert_eq!(Vec::from_iter(types), ["undecided"], "{verdict:?}");
+        assert_eq!(answers_when_dropped(&scene, verdict).await, ["undecided"], "{verdict:?}");
     }
 }
 
@@ -39,6 +44,15 @@ async fn a_stream_of_events_ends_at_a_leap() {
     scene.backend.progress.caught_up.store(true, SeqCst);
     let events = scene.ask(Asker::default(), "/v1/events", None).await;
     scene.backend.progress.leap(50);
+    assert_eq!(whole(events).await, "");
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_stream_of_events_ends_when_the_validator_retires() {
+    let scene = Scene::new().await;
+    scene.backend.progress.caught_up.store(true, SeqCst);
+    let events = scene.ask(Asker::default(), "/v1/events", None).await;
+    scene.backend.progress.retire().unwrap();
     assert_eq!(whole(events).await, "");
 }
 
@@ -59,6 +73,9 @@ async fn a_recent_barrier_vouches_for_a_plain_balance_and_a_block_that_is_dated_
     let asked_at = std::time::Instant::now();
     assert_eq!(status().await, 200);
     assert!(status().await == 200 || asked_at.elapsed() > scene.test.chain.slot_time() * 6);
+    // The uptime cannot be paused.
+    std::thread::sleep(scene.test.chain.slot_time() * 6);
+    assert_eq!(status().await, 503);
 }
 
 #[tokio::test(start_paused = true)]
@@ -68,5 +85,31 @@ async fn a_snapshot_that_is_being_fetched_outlasts_its_time_on_the_shelf_but_not
         assert_eq!(scene.ask(Asker::default(), "/v1/snapshots/1/0", None).await.status(), status);
         scene.backend.shelf.lock().clear();
         sleep(SNAPSHOT_LOAN * 2 / 3).await;
+    }
+}
+
+mod known_issues {
+    use super::*;
+
+    #[tokio::test(start_paused = true)]
+    #[should_panic(expected = "it has the status of a refusal")]
+    async fn a_single_transfer_that_was_taken_is_never_refused() {
+        let scene = Scene::new().await;
+        let transfer = to_json(&scene.test.transfer(0, 1, 1, 0, 250));
+        let (answer, ()) =
+            tokio::join!(scene.ask(Asker::default(), "/v1/transfers", Some(transfer)), async {
+                sleep(Duration::from_secs(1)).await;
+                assert_eq!(scene.backend.admitted.load(SeqCst), 1);
+                scene.backend.progress.notify(Notice::DroppedAll(Admission::InsufficientFunds)).unwrap();
+            });
+        assert!(answer.status() != 422, "it has the status of a refusal");
+    }
+
+    /// Followers and clients of 0.2.0 take any other event for a fault, and open another stream.
+    #[tokio::test(start_paused = true)]
+    #[should_panic(expected = "an earlier release cannot read")]
+    async fn a_stream_has_only_events_that_earlier_releases_know() {
+        let types = answers_when_dropped(&*Scene::new().await, Admission::InsufficientFunds).await;
+        assert!(types.iter().all(|it| it != "undecided"), "an earlier release cannot read {types:?}");
     }
 }

@@ -23,6 +23,28 @@ pub(super) struct Freshness {
     last_renewal: Option<Duration>,
 }
 
+#[derive(Debug, PartialEq, Eq)]
+enum Need {
+    Nothing,
+    /// A barrier for later reads, for which this one does not wait.
+    Renewal,
+    Barrier,
+}
+
+impl Freshness {
+    fn on_read(&mut self, now: Duration, slot: Duration) -> Need {
+        let is_older = |at: Option<Duration>, slots| at.is_none_or(|at| now > at + slot * slots);
+        if is_older(self.last_passed, RECENT_SLOTS) {
+            Need::Barrier
+        } else if is_older(self.last_passed.max(self.last_renewal), RENEWAL_SLOTS) {
+            self.last_renewal = Some(now);
+            Need::Renewal
+        } else {
+            Need::Nothing
+        }
+    }
+}
+
 impl Service {
     /// See [`Backend::barrier`](crate::Backend::barrier).
     pub(crate) async fn barrier(&self, query: BarrierQuery) -> Result<Height, Problem> {
@@ -40,17 +62,25 @@ impl Service {
         if query.min_height.is_some() {
             return false;
         }
-        let (mut freshness, now) = (self.freshness.lock(), uptime());
-        let is_older =
-            |at: Option<Duration>, slots| at.is_none_or(|at| now > at + self.chain.slot_time() * slots);
-        if is_older(freshness.last_passed, RECENT_SLOTS) {
-            return true;
-        }
-        if is_older(freshness.last_passed.max(freshness.last_renewal), RENEWAL_SLOTS) {
-            freshness.last_renewal = Some(now);
+        let need = self.freshness.lock().on_read(uptime(), self.chain.slot_time());
+        if need == Need::Renewal {
             let node = self.clone();
             tokio::spawn(async move { node.barrier(BarrierQuery::default()).await });
         }
-        false
+        need == Need::Barrier
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::Need::*;
+    use super::*;
+
+    #[test]
+    fn a_barrier_vouches_for_six_slots_and_is_renewed_once_after_three() {
+        let mut freshness = Freshness { last_passed: Some(Duration::ZERO), last_renewal: None };
+        let needs = [3_000, 3_001, 6_000, 6_001]
+            .map(|ms| freshness.on_read(Duration::from_millis(ms), Duration::from_secs(1)));
+        assert_eq!(needs, [Nothing, Renewal, Nothing, Barrier]);
     }
 }
