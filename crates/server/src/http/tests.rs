@@ -89,6 +89,8 @@ async fn a_snapshot_that_is_being_fetched_outlasts_its_time_on_the_shelf_but_not
 }
 
 mod known_issues {
+    use futures_util::FutureExt;
+
     use super::*;
 
     #[tokio::test(start_paused = true)]
@@ -96,13 +98,15 @@ mod known_issues {
     async fn a_single_transfer_that_was_taken_is_never_refused() {
         let scene = Scene::new().await;
         let transfer = to_json(&scene.test.transfer(0, 1, 1, 0, 250));
-        let (answer, ()) =
-            tokio::join!(scene.ask(Asker::default(), "/v1/transfers", Some(transfer)), async {
-                sleep(Duration::from_secs(1)).await;
-                assert_eq!(scene.backend.admitted.load(SeqCst), 1);
-                scene.backend.progress.notify(Notice::DroppedAll(Admission::InsufficientFunds)).unwrap();
-            });
-        assert!(answer.status() != 422, "it has the status of a refusal");
+        // Its wait ends by the real clock, which this scene is far ahead of. So it is not polled again until it has both answers.
+        let mut answer = Box::pin(scene.ask(Asker::default(), "/v1/transfers", Some(transfer)));
+        while scene.backend.admitted.load(SeqCst) == 0 {
+            assert!(answer.as_mut().now_or_never().is_none());
+            sleep(Duration::from_millis(100)).await;
+        }
+        scene.backend.progress.notify(Notice::DroppedAll(Admission::InsufficientFunds)).unwrap();
+        sleep(Duration::from_millis(100)).await;
+        assert!(answer.await.status() != 422, "it has the status of a refusal");
     }
 
     /// Followers and clients of 0.2.0 take any other event for a fault, and open another stream.
