@@ -18,4 +18,6 @@ By arithmetic, 80% keeps up among 1,200 with stakes by the square root of rank, 
 
 **A wrong guess.** Answers at first lived as long as their roll. An older test then showed restored blocks going on the audit that had let the log's copy go a second before.
 
-**What is left.** A read may come from the kernel's cache, which old shares have left. Leavers are still released on each member's reading since its start, with no audit. A surplus share that is kept serves only its holder's answers.
+**Attacked.** We guessed that old shares had left the kernel's cache. Another model flipped the bits on the device, and all five dropped their blocks again, for the scrub keeps the cache warm. Each read of a share now evicts it first, so an old block that many ask for costs a read of the disk each time. `a_share_that_has_rotted_on_the_disk_is_not_read_from_the_cache` fails without that.
+
+**What is left.** Leavers are still released on each member's reading since its start, with no audit. A surplus share that is kept serves only its holder's answers.

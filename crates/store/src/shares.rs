@@ -10,7 +10,7 @@ use tidewater_chain::Hash;
 
 use crate::Rescued;
 use crate::error::{Context, Result};
-use crate::files::{PacedFile, if_present, sync_path};
+use crate::files::{PacedFile, evict_from, if_present, sync_path};
 use crate::folder::{Folder, SHARES};
 use crate::reads::read_once;
 use crate::task::Closing;
@@ -49,10 +49,12 @@ impl Shares {
         Ok(if_present(path.metadata()).context("read", &path)?.map_or(0, |it| it.len()))
     }
 
-    /// So many bytes of a volume's file, or fewer if it ends first.
+    /// So many bytes of a volume's file, or fewer if it ends first. They come from the disk, for the kernel's cache would hide rot.
     pub fn read(&self, volume: u64, offset: u64, length: usize) -> Result<Vec<u8>> {
         let path = self.path(volume);
-        File::open(&path).and_then(|file| read_once(&file, offset, length)?.or_fail()).context("read", &path)
+        let read =
+            |file| evict_from(&file, offset).and_then(|()| read_once(&file, offset, length)?.or_fail());
+        File::open(&path).and_then(read).context("read", &path)
     }
 
     /// Adds to the draft of a volume's file. The caller sets the pace.

@@ -85,3 +85,14 @@ fn a_start_does_not_take_for_durable_what_a_failed_sync_left_in_the_cache() {
 fn nor_does_a_checkpoint() {
     keeps_every_block_though_a_sync_has_failed(true);
 }
+
+#[test]
+fn a_share_that_has_rotted_on_the_disk_is_not_read_from_the_cache() {
+    let world = World::new(1, 1);
+    let mut shares = world.open().log.shares();
+    shares.append(0, &[7; 64]).unwrap();
+    shares.publish(0).unwrap();
+    let share = world.segment().parent().unwrap().join("../shares/000000/000000000");
+    ONLY_CACHED.lock().unwrap().push((share.canonicalize().unwrap(), 8..16));
+    assert_eq!(shares.read(0, 8, 8).unwrap(), [0; 8]);
+}
