@@ -487,10 +487,30 @@ The first 47 are numbered by their harm, worst first. Those that are still open 
 - [282. A follower gave transfers to sources that were cut off](bugs/bug-282-transfers-for-cut-off-sources.md)
 - [288. `follow --from-snapshot` never started with a short replay window](bugs/bug-288-snapshot-gone-too-soon.md)
 - [289. Calls outlasted their timeouts, and ignored an abort](bugs/bug-289-timeouts.md)
+- [290. On long slots, barriers failed with no fault](bugs/bug-290-barriers-on-long-slots.md)
 - [291. One liar ended `provenBalance`, and an honest node was called a liar](bugs/bug-291-liar-ends-balance.md)
 - [301. Installing the package ended a validator that ran by hand](bugs/bug-301-package-ends-a-validator.md)
 - [302. `enact` waited for ever at a validator that leaves](bugs/bug-302-enact-waits-at-a-leaver.md)
+- [303. The guide's steps left the anchor on the old device](bugs/bug-303-anchor-stays-on-the-old-device.md)
+- [304. The way back to 0.1.0 failed with an anchor on a device](bugs/bug-304-no-way-back-from-a-device.md)
+- [305. `TidewaterSlotsSkipped` was blind for 20 minutes after a change](bugs/bug-305-skipped-slots-alert.md)
 - [306. An epochs file could shrink](bugs/bug-306-epochs-file-shrinks.md)
+- [307. A devnet could not always start again](bugs/bug-307-devnet-cannot-start-again.md)
 - [308. The clients differed in small ways](bugs/bug-308-clients-differ.md)
+- [309. A validator that started on a full disk could not be confirmed](bugs/bug-309-no-socket-after-a-full-disk.md)
 - [320. A follower ended when it mended a block of over 26,214 transfers](bugs/bug-320-mending-a-large-block.md)
+- [321. A burst of full blocks stopped a follower on a thin line](bugs/bug-321-burst-on-a-thin-line.md)
+- [322. `follow --from-snapshot` never started on a thin line](bugs/bug-322-snapshot-on-a-thin-line.md)
+- [323. Sweeping the fee account passed the cap without bound](bugs/bug-323-sweeping-past-the-cap.md)
+- [324. An expired transfer cost the paid ones of its batch their receipts](bugs/bug-324-unpaid-line-hides-paid-ones.md)
+- [325. A follower lost its earlier statements after a second snapshot](bugs/bug-325-statements-after-a-second-snapshot.md)
+- [326. A new key was taken for its index's former holder](bugs/bug-326-reused-index.md)
 - [327. `genesis` left a holder out in silence](bugs/bug-327-row-in-a-comment.md)
+- [328. `tidewater validators` showed a dead validator as having just voted](bugs/bug-328-dead-validator-shown-voting.md)
+- [329. A pending file that could not be written blocked its payment](bugs/bug-329-unwritable-pending-file.md)
+- [330. A validator that had moved lost its address when its key was replaced](bugs/bug-330-moved-and-replaced.md)
+- [331. A late newcomer's `init` printed another hash than `enact`](bugs/bug-331-init-prints-another-hash.md)
+- [332. The printed `submit` did not finish the payment](bugs/bug-332-printed-command-fails.md)
+- [333. A validator took over a follower's data folder](bugs/bug-333-validator-takes-followers-folder.md)
+- [334. `balance --min-height 0` fails at a node that restarted in a stall](bugs/bug-334-old-balance-after-a-restart.md)
+- [335. A leaver's index is given away while it hands over](bugs/bug-335-leaver-loses-its-index.md)

@@ -33,3 +33,9 @@ fn an_honest_leader_keeps_its_slots_in_the_first_window_after_a_needed_witness_p
     let plan = Plan::draw(750_945);
     assert_plan_passes(&Plan { diameter: plan.diameter + 24, ..plan });
 }
+
+#[test]
+fn seeds_that_showed_those_two_issues_under_another_timing_pass() {
+    assert_passes(1_733_591);
+    assert_passes(750_945);
+}
