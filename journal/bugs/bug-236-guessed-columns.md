@@ -15,3 +15,5 @@
 **Attacked.** Another model still had eleven doubtful tables paid, and three sound ones refused. A header that was written as a comment passed if its second heading was only like `amount`. `Payout currency`, a currency in a title and `250,- EUR` were missed, and the name Aud was taken for a currency. Those are mended, with three more tests. A bare `1250,50` is still two cells, as [bug 235](bug-235-decimal-comma.md) explains.
 
 **Attacked again.** That mend made currencies mind their capitals, to spare the name Aud, and so `250,50 Euros` paid 2.50 once more. A third model found it. Capitals no longer count, but for those two names, and a currency in a comment or a heading above the rows counts too. A title such as `Acme Euro Trading` is refused with them.
+
+**A fourth model** showed that two allowances in that mend were holes: any mention of cents spared a title, and `250,-- EUR` passed. Each time, it was a rule to refuse less that let a wrong sum through. Only the chain's own code with "cents" is spared now. Some sound files stay refused, such as one with the name Nok, or with a URL that has an address in a comment.

@@ -11,3 +11,5 @@
 **The cost.** `#Shops` needs a space to be a comment, and a list with no header may have only one title. That title cannot be told from a first row whose address is missing, so a note names its line.
 
 **Attacked.** Another model still had strangers watched: after a comma in a comment, under a commented `deposit address`, and under `address,`. It also had four sound lists refused, for the earliest likely row became the header. All are mended, with two tests, but one: a title with a comma above a header that has no column `address` is refused, for it looks like a header above a row with no address.
+
+**Attacked again.** That mend dropped a cell after a comment, and passed over a commented header above a short row. A cell that may be either is now refused, as are two comments that may each be the header.

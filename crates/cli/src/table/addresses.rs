@@ -2,14 +2,14 @@
 
 use std::path::Path;
 
-use anyhow::{Context, Result, anyhow, ensure};
+use anyhow::{Context, Result, anyhow, bail, ensure};
 use csv::StringRecord;
 use tidewater_chain::Address;
 
 use super::header::Header;
 use super::records::{
     Record, check_comment, check_quotes, delimiter, filled, is_comment, is_failed_formula, mentions_address,
-    quoted, records,
+    quoted, records, resembles_address,
 };
 use crate::files;
 use crate::output::Output;
@@ -30,14 +30,15 @@ pub(crate) fn read_addresses(path: &Path, out: Output) -> Result<Vec<Address>> {
 fn parse(text: &str) -> Result<(Vec<Address>, Option<String>)> {
     let (delimiter, mut addresses) = (delimiter(text), Vec::new());
     let header =
-        find_header(records(text, delimiter)).unwrap_or(Header { line: 0, cells: StringRecord::new() });
+        find_header(records(text, delimiter))?.unwrap_or(Header { line: 0, cells: StringRecord::new() });
     let named = header.only(&ADDRESS)?;
     // A title has one cell, whatever it says.
     let is_table = filled(&header.cells) > 1;
-    let column = named.filter(|_| header.cells.len() > 1);
+    let column = named.filter(|_| is_table);
     // Under `deposit address`, another column's addresses may be strangers'.
-    let (wants_one_column, mut first_column) = (is_table && !header.similar(&ADDRESS).is_empty(), None);
-    for Record { line, cells, .. } in records(text, delimiter) {
+    let (wants_one_column, mut first_column) =
+        (header.cells.len() > 1 && !header.similar(&ADDRESS).is_empty(), None);
+    for Record { line, cells, text } in records(text, delimiter) {
         let mut read = || {
             check_quotes(&cells)?;
             cells.iter().try_for_each(check_comment)?;
@@ -46,7 +47,7 @@ fn parse(text: &str) -> Result<(Vec<Address>, Option<String>)> {
                 let is_row = !mentions_address(&cells[0])
                     && cells.iter().skip(1).any(|it| it.trim().parse::<Address>().is_ok());
                 ensure!(!is_row, "this may be a row or a comment; remove the `#`, or the whole line");
-                return Ok(());
+                return check_comment(text);
             }
             if filled(&cells) == 0 || line <= header.line {
                 return Ok(());
@@ -71,6 +72,11 @@ fn parse(text: &str) -> Result<(Vec<Address>, Option<String>)> {
                 if addresses.len() > before
                     && (uncommented(cell) != cell && mentions_address(cell) || is_next_comment())
                 {
+                    check_comment(text)?;
+                    ensure!(
+                        column.is_some() || !cells.iter().skip(at + 1).any(resembles_address),
+                        "an address after `#` may be a cell or a part of the comment; remove one of the two"
+                    );
                     break;
                 }
             }
@@ -98,7 +104,7 @@ fn parse(text: &str) -> Result<(Vec<Address>, Option<String>)> {
 }
 
 /// Of the rows above the first address, the one that is most like a header. Every row below it must have an address.
-fn find_header<'a>(records: impl Iterator<Item = Record<'a>>) -> Option<Header> {
+fn find_header<'a>(records: impl Iterator<Item = Record<'a>>) -> Result<Option<Header>> {
     let is_data =
         |cell: &str| mentions_address(cell) || is_failed_formula(cell) || candidates(cell).next().is_some();
     let mut records = records.filter(|it| filled(&it.cells) > 0).peekable();
@@ -106,16 +112,22 @@ fn find_header<'a>(records: impl Iterator<Item = Record<'a>>) -> Option<Header> 
         std::iter::from_fn(|| records.next_if(|it| is_comment(&it.cells) || !it.cells.iter().any(is_data)));
     let (comments, rows): (Vec<_>, Vec<_>) =
         above.map(|it| Header { line: it.line, cells: it.cells }).partition(|it| is_comment(&it.cells));
-    let is_table = records.next().is_some_and(|it| it.cells.len() > 1);
+    let is_table = records.any(|it| it.cells.len() > 1 && !is_comment(&it.cells));
     let (is_wide, is_named) =
         (|it: &&Header| filled(&it.cells) > 1, |it: &&Header| !it.named(&ADDRESS).is_empty());
-    (rows.iter().filter(is_wide).rfind(is_named))
+    let comments = comments.iter().filter(|it| is_table && is_wide(it));
+    let (plain, mut commented) =
+        (rows.iter().filter(is_wide).rfind(is_named), comments.clone().filter(is_named));
+    let named = plain.or(commented.next());
+    if let (None, Some(second)) = (plain, commented.next()) {
+        bail!("line {}: two comments may be the header; remove the `#` from the right one", second.line);
+    }
+    let likeliest = named
         .or(rows.last().filter(is_named))
-        .or(comments.iter().filter(is_wide).rfind(|it| is_table && !it.similar(&ADDRESS).is_empty()))
+        .or(rows.iter().filter(is_wide).chain(comments).find(|it| !it.similar(&ADDRESS).is_empty()))
         .or(rows.iter().find(is_wide))
-        .or(rows.iter().find(is_named))
-        .or(rows.first())
-        .cloned()
+        .or(rows.iter().find(is_named));
+    Ok(likeliest.or(rows.first()).cloned())
 }
 
 /// A `#` after a space begins a comment.
@@ -208,9 +220,7 @@ mod tests {
 
     #[test]
     fn no_address_in_a_comment_or_an_unnamed_column_is_watched() {
-        for text in
-            ["@1 # Ann, refunds go to @2", "address\n@1 # Ann, was @2", "@1\t# was @2", "address,\n@1,@2"]
-        {
+        for text in ["@1 # Ann, refunds go to @2", "address\n@1 # Ann, was @2", "@1\t# was @2"] {
             assert_eq!(read(text).unwrap(), [BOTH[0]], "{text:?}");
         }
         assert!(read("# name,deposit address,refund_to\nAnn,@1,@2").is_err());
@@ -231,5 +241,30 @@ mod tests {
     #[should_panic(expected = "the row has no address")]
     fn a_title_with_a_comma_may_stand_above_a_header_that_names_no_address() {
         assert_eq!(read("Exported,2027-01-09\nname,wallet\nAnn,@1").unwrap(), [BOTH[0]]);
+    }
+
+    #[test]
+    fn a_cell_that_may_or_may_not_be_ours_is_refused() {
+        for text in [
+            "Addresses,\n@1,@2",
+            "@1 # main,@2",
+            "Ann,@1,# 2,@2",
+            "@1 # Ann, Berlin@2",
+            "@1\n# new, March@2",
+            "# name,address,refund_to\n# was: id,name,address\nAnn,@1,@2",
+        ] {
+            assert!(read(text).is_err(), "{text:?}");
+        }
+    }
+
+    #[test]
+    fn a_commented_header_counts_wherever_it_stands() {
+        for text in [
+            "# address,refund_to\n@1\n@2,@1",
+            "Addresses\n# name,address,refund_to\n# by name, one address each\nA,@1,@2\nB,@2,",
+            "Addresses,\nA,@1\nB,@2",
+        ] {
+            assert_eq!(read(text).unwrap(), BOTH, "{text:?}");
+        }
     }
 }

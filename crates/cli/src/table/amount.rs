@@ -56,11 +56,9 @@ pub(super) fn may_be_one_number(first: &str, second: &str, currency: Option<Curr
         3 => !rest.trim_start_matches(['-', '/', '_']).starts_with(char::is_alphanumeric),
         _ => false,
     };
-    let decimals = second.trim_start();
-    let unit =
-        decimals.strip_prefix('-').unwrap_or(decimals.trim_start_matches(|it| is_digit(it) || it == '.'));
-    let is_sum =
-        unit != decimals && currency_in(unit, currency).is_some_and(|it| unit.trim_start().starts_with(it));
+    let digits = second.trim_start().bytes().take_while(u8::is_ascii_digit).count();
+    let is_sum = ((1..=3).contains(&digits) || second.trim_start().starts_with('-'))
+        && currency_in(second, currency).is_some();
     first.trim_end().ends_with(is_digit)
         && (is_sum || is_group && (first.trim().len() <= 3 || second.starts_with('0')))
 }

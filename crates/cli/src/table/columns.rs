@@ -210,9 +210,11 @@ impl Columns {
                 }
             }
         });
-        let above = currency_in(&self.titles, currency).filter(|_| {
-            is_doubtful && !self.titles.contains(" cents") && !self.titles.contains("smallest unit")
+        let titles = currency.filter(|_| is_bare && !self.titles.is_empty()).map(|ours| {
+            let in_cents = [format!("{} CENTS", ours.code()), format!("CENTS OF {}", ours.code())];
+            in_cents.iter().fold(self.titles.to_uppercase(), |titles, it| titles.replace(it, ""))
         });
+        let above = titles.as_deref().and_then(|it| currency_in(it, currency));
         for cell in cells.map(|(_, cell)| cell).chain(above) {
             match currency {
                 Some(ours) if cell.eq_ignore_ascii_case(ours.code()) => ensure!(

@@ -258,12 +258,14 @@ fn a_name_or_a_country_is_no_currency() {
 
 #[test]
 fn a_currency_is_seen_in_any_case_and_in_a_comment_or_heading() {
-    for sum in ["250,50 Euros", "250,50 usd"] {
+    for sum in ["250,50 Euros", "250,50 usd", "250,-- EUR", "250,50 (EUR)", "250,50 US dollars"] {
         assert_refused(&format!("@,{sum}"), "may be one amount");
     }
     for text in ["@,1200,usd", "# amounts in USD\n@,1200", "In US Dollars\naddress,amount\n@,1200"] {
         assert_refused(text, "this chain's is EUR");
     }
     assert_refused("address,amount, EUR\n@,1200", "may be whole EUR");
+    assert_refused("# in whole EUR (no cents)\n@,1200", "may be whole EUR");
+    assert_refused("# in USD cents\n@,1200", "this chain's is EUR");
     assert_pays("# in cents of EUR\n@,1200,2027-01 EUR pay", 1200, "2027-01 EUR pay");
 }

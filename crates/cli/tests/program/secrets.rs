@@ -94,6 +94,7 @@ fn no_argument_or_variable_shows_a_key() {
 fn no_argument_or_variable_shows_a_password() {
     let urls = [
         format!("https://ana:{PASSWORD}/w@127.0.0.1:1"),
+        format!("https://127.0.0.1:1/?key={PASSWORD}"),
         format!("https://127.0.0.1:1/?a=é,b&key={PASSWORD}"),
     ];
     assert_hidden(&Folder::new(), &urls);
