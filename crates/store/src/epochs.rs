@@ -28,7 +28,7 @@ fn seed(chain: &Chain) -> u64 {
 /// Reads the records of the folder `dir`, and gives them to `chain`. A chain that has had no proposal has no file.
 ///
 /// `None` if both copies are lost or damaged. A read that fails may work later, so that is an error.
-fn read(dir: &Path, label: &Label, chain: &Chain) -> Result<Option<Vec<EpochRecord>>> {
+pub(crate) fn read(dir: &Path, label: &Label, chain: &Chain) -> Result<Option<Vec<EpochRecord>>> {
     let copies = COPIES.map(|name| if_present(fs::read(dir.join(name))));
     let is_sound = |bytes: &&Vec<u8>| unseal::<()>(seed(chain), bytes).is_some();
     let mut records = None;
@@ -65,11 +65,6 @@ pub(crate) fn merge(
         }
     }
     Ok(())
-}
-
-/// Like [`read`], but a folder that has lost both copies starts as an empty one.
-pub(crate) fn restore(folder: &mut Folder, chain: &Chain) -> Result<Vec<EpochRecord>> {
-    read(&folder.dir, &folder.label, chain)?.map_or_else(|| folder.start_afresh().map(|()| Vec::new()), Ok)
 }
 
 /// Brings both copies up to the `records` that a start has found. One that cannot be read may have more, and stays.
@@ -172,7 +167,8 @@ mod tests {
             let (accounts, data) = (dir.path().join("accounts"), dir.path().join("data"));
             std::fs::write(&accounts, Vec::from_iter(test.allocations.iter().flat_map(encode))).unwrap();
             let proof = test.change(vec![Change::Set(Parameter::Protocol(2))]).proof.clone().unwrap();
-            crate::init(&data, &test.chain.at_genesis()).unwrap();
+            // Only the files have the epochs that `init` is given.
+            crate::init(&data, &test.chain).unwrap();
             let mut log = crate::open(&data, test.chain.clone(), &accounts, 0).unwrap().log;
             log.append(&Record::Epoch(EpochRecord::Proof(proof))).unwrap();
             drop(log);

@@ -113,7 +113,11 @@ impl Case {
     /// The latest epoch and the height that a start finds, and whether it may vote on its log.
     fn start(&self) -> (EpochNumber, Height, bool) {
         let (Opened { recovered, ledger, .. }, chain) = open(&self.world);
-        (chain.latest_epoch().number, ledger.tip().height, recovered.is_anchored && recovered.fence.is_some())
+        (
+            chain.latest_epoch().number,
+            ledger.tip().height,
+            recovered.is_anchored && recovered.fence.is_some() && !recovered.may_lack_change,
+        )
     }
 }
 
@@ -124,6 +128,16 @@ fn a_final_change_outlasts_a_restore_of_both_files_of_epochs() {
         case.backup.restore();
         assert_eq!(case.start(), (2, tip, true));
         assert_eq!(fs::read(case.world.path("epochs")).unwrap(), newer);
+    }
+}
+
+#[test]
+fn a_log_that_has_the_changes_outlasts_the_loss_of_both_files_of_epochs() {
+    for (case, tip) in Case::each() {
+        ["epochs", "spare-epochs"]
+            .into_iter()
+            .for_each(|name| fs::remove_file(case.world.path(name)).unwrap());
+        assert_eq!(case.start(), (2, tip, true));
     }
 }
 
@@ -153,7 +167,7 @@ fn a_folder_of_0_2_0_ends_its_chain_before_a_change_that_it_lacks_until_that_is_
 }
 
 #[test]
-fn no_anchor_vouches_for_a_folder_of_0_2_0_that_may_have_leapt_over_a_change_that_it_lacks() {
+fn a_folder_of_0_2_0_says_if_it_may_have_leapt_over_a_change_that_it_lacks() {
     let mut case = Case::new();
     let mut store = case.advance(0);
     case.history[..20].iter().for_each(|(block, _)| case.ledger.finalize(block).unwrap());

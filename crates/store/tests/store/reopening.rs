@@ -33,6 +33,7 @@ fn a_reopened_store_has_the_chain_and_what_lies_beyond_it() {
     let expected = Recovered {
         reached: Default::default(),
         may_regain_fence: false,
+        may_lack_change: false,
         epochs: Vec::new(),
         unreached: None,
         is_anchored: false,

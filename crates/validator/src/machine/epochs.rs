@@ -108,6 +108,9 @@ impl Validator {
     /// Hands a message to the epoch that it is of, if its sender has a say in that.
     pub(super) fn sort_message(&mut self, from: ValidatorId, message: Message) {
         if let Message::Epoch(message) = message {
+            if let crate::EpochMessage::Status { known, .. } = message {
+                self.lifecycle.on_status(from, known);
+            }
             return self.boundary.on_message(&mut self.cx, view!(self), from, message);
         }
         let (active, is_peer) =

@@ -68,7 +68,7 @@ fn after_a_change_an_old_backup_damaged_epochs_and_a_newcomers_empty_disk_each_r
     chain.start(1..2);
     chain.votes_in(1, 0..4);
     chain.kill(2..3);
-    chain.each(2..3, "echo damage | tee v#/data/epochs > v#/data/spare-epochs");
+    chain.each(2..3, "echo damage | tee v#/data/epochs v#/data/log/* > v#/data/spare-epochs");
     chain.start(2..3);
     chain.votes_in(1, 0..4);
     chain.kill(3..4);

@@ -1,0 +1,90 @@
+//! Asks peers whether a change of committee is pending, for a validator whose folder cannot show that none is.
+//!
+//! An honest peer that votes, and has come as far as we have, knows of any such change. One that is in the same doubt does not vote.
+
+use std::collections::BTreeSet;
+
+use tidewater_chain::{
+    Committee, EpochNumber, Height, SLOTS_PER_WINDOW, Slot, Stake, ValidatorId, epoch_of, quorum,
+};
+
+use super::Calls;
+use crate::context::Context;
+use crate::view::View;
+use crate::{EpochMessage, Hello, Message, Time, Unanswered, Welcome};
+
+/// Liars have less of the stake than this, in percent.
+const LIARS: u64 = 20;
+
+#[derive(Debug)]
+pub(super) struct Inquiry {
+    nonce: u128,
+    /// The slot of the last final block at our start.
+    since: Slot,
+    /// A change that we have forgotten ends the epoch by this height.
+    until: Option<Height>,
+    calls: Calls,
+    /// Those that vote, and have come as far as we have.
+    level: BTreeSet<ValidatorId>,
+    /// Those of them that have then said that they know of no change.
+    agreeing: BTreeSet<ValidatorId>,
+    /// By enough of those, or by our operator. The others are still asked.
+    pub(super) is_settled: bool,
+}
+
+impl Inquiry {
+    pub(super) fn new(cx: &Context, committee: &Committee, nonce: u128) -> Self {
+        let (level, agreeing) = Default::default();
+        let calls = Calls::new(cx.me, committee.size().max(usize::from(cx.me) + 1));
+        Self { nonce, since: cx.tip_slot, until: None, calls, level, agreeing, is_settled: false }
+    }
+
+    pub(super) fn on_welcome(&mut self, from: ValidatorId, it: &Welcome) {
+        if it.nonce == self.nonce && it.voting && it.finalized >= self.since.saturating_sub(SLOTS_PER_WINDOW)
+        {
+            self.level.insert(from);
+        }
+    }
+
+    pub(super) fn on_status(&mut self, from: ValidatorId, known: EpochNumber) {
+        if self.level.contains(&from) && u64::from(known) == epoch_of(self.since) {
+            self.agreeing.insert(from);
+        }
+    }
+
+    /// Whose word is lacking, once it should have come.
+    pub(super) fn unanswered(&self, cx: &Context, committee: &Committee, now: Time) -> Option<Unanswered> {
+        (!self.is_settled && now >= Time::ZERO + cx.timing.stall).then(|| Unanswered {
+            validators: committee.ids().filter(|id| *id != cx.me && !self.agreeing.contains(id)).collect(),
+            answered_stake: self.agreeing_stake(committee) + committee.stake(cx.me),
+            is_confirmed: false,
+        })
+    }
+
+    fn agreeing_stake(&self, committee: &Committee) -> Stake {
+        self.agreeing.iter().map(|&id| committee.stake(id)).sum()
+    }
+
+    /// To be called on every tick. Says whether the doubt is over, for the change is known or the epoch has outlasted it.
+    pub(super) fn advance(&mut self, cx: &mut Context, view: View) -> bool {
+        let (height, committee) = (view.ledger().tip().height, view.committee());
+        let until = *self.until.get_or_insert(cx.chain.boundary_height_after(height));
+        if cx.chain.epoch_after(self.since).is_some() || height > until {
+            return true;
+        }
+        let stake = self.agreeing_stake(committee);
+        self.is_settled |= committee.reaches(stake, LIARS)
+            && committee.reaches(stake + committee.stake(cx.me), quorum::CERTIFICATE);
+        let (known, hash) = (cx.chain.latest_epoch().number, cx.chain.latest_epoch().hash);
+        let is_wanted = |id| committee.contains(id) && !self.agreeing.contains(&id);
+        for peer in self.calls.next(cx.now, cx.spaced(cx.timing.hello_interval), is_wanted) {
+            // A peer that knows no more than we do answers only one that claims to be in a later epoch.
+            cx.effects
+                .send(peer, Message::Epoch(EpochMessage::Status { known, hash, active: EpochNumber::MAX }));
+            if !self.level.contains(&peer) {
+                cx.effects.send(peer, Message::Hello(Box::new(Hello::for_barrier(self.nonce))));
+            }
+        }
+        false
+    }
+}
