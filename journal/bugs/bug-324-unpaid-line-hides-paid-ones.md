@@ -9,3 +9,5 @@
 **The test.** `unpaid_transfers_in_an_old_batch_cost_the_paid_ones_no_receipt` gets 0 of 8 without it.
 
 **The cost.** Each unpaid old transfer takes a look-up of its own, one after another, so a batch with many is slower.
+
+**A bug that this fix caused.** A model that tested the fix, and wrote none of it, sent 300 expired transfers: they took minutes, or about a quarter of an hour with a source paused, and kept their address from other old receipts. Now a pass, which has up to 128 lines of a batch, stops after 5 s of failed look-ups and tells the rest `busy`. Its order is random, so a batch that is sent again gets further. `an_old_batch_gets_only_so_many_look_ups_in_vain` fails without that. Its first draft wrongly took a batch for one pass. Fetching every block of the shared window was weighed and not tried: one request could have validators rebuild them all. So among many unpaid transfers a paid one may need several tries, which `paid_transfers_among_many_unpaid_…` shows as an expected failure.

@@ -166,3 +166,32 @@ async fn unpaid_transfers_in_an_old_batch_cost_the_paid_ones_no_receipt() {
     }
     assert_eq!(receipts, 8);
 }
+
+/// The receipts that 8 paid transfers get among 200 unpaid ones, each of which takes a slot to look up.
+async fn receipts_among_many_unpaid() -> usize {
+    let mut stage = pruned().await;
+    stage.follow(&[Conduct::Honest, Conduct::Honest]).await;
+    stage.caught_up().await;
+    let mut batch = Vec::from_iter((0..200).map(|number| stage.world.test.transfer(7, 1, 1, number, 5)));
+    stage.truth().into_iter().zip(0..8).for_each(|(paid, it)| batch.insert(26 * it, paid));
+    let mut events = stage.endpoint().submit_batch(&batch).await.unwrap();
+    let (mut receipts, mut in_vain) = (0, 0);
+    while let Some(event) = events.next().await.unwrap() {
+        receipts += usize::from(matches!(event, StreamEvent::Final(_)));
+        in_vain += u32::from(matches!(event, StreamEvent::Rejected(it) if it.code == Code::Unavailable));
+        assert!(in_vain < 150, "it goes on looking in vain");
+    }
+    assert!(in_vain > 0);
+    receipts
+}
+
+#[tokio::test]
+async fn an_old_batch_gets_only_so_many_look_ups_in_vain() {
+    receipts_among_many_unpaid().await;
+}
+
+#[tokio::test]
+#[should_panic(expected = "some must be sent again")]
+async fn paid_transfers_among_many_unpaid_get_their_receipts_at_the_first_try() {
+    assert_eq!(receipts_among_many_unpaid().await, 8, "some must be sent again");
+}

@@ -6,6 +6,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use futures_util::future::{join, join_all};
+use rand::seq::SliceRandom;
 use tidewater_api::{Code, Problem};
 use tidewater_archive::Question;
 use tidewater_chain::{Height, Receipt, TransferId};
@@ -18,6 +19,9 @@ use crate::service::{Proven, Service};
 
 /// For so long the archive is asked again after a transfer that was taken here. Just after a leap it cannot answer yet.
 const PERSISTENCE: Duration = Duration::from_secs(30);
+
+/// How long one pass may spend on look-ups that fail. A follower fails on every old transfer that is unpaid, and holds a seat meanwhile.
+const MOST_TIME_IN_VAIN: Duration = Duration::from_secs(5);
 
 /// Answers transfers that, as of `height`, are either final or past their last height.
 ///
@@ -91,12 +95,15 @@ fn may_lie_below(node: &Service, first: Height, expires: Height) -> bool {
 
 /// Asks the coded archive after one transfer at a time. A block that it gives answers all others in it too.
 async fn settle_archived(node: &Service, height: Height, mut waiters: Vec<(Waiter, Height)>) -> Vec<Waiter> {
-    let mut again = Vec::new();
+    let (mut again, mut in_vain) = (Vec::new(), Duration::ZERO);
+    // Or else a batch that is sent again would spend its time on the same ones.
+    waiters.shuffle(&mut rand::rng());
     while let Some((waiter, before)) = waiters.pop() {
         if waiter.client.is_closed() {
             continue;
         }
         let question = Question::Transfer { id: waiter.id, expires: waiter.transfer.payment.expires, before };
+        let asked = Instant::now();
         match node.recall_block(question).await {
             Ok(None) => answer_absent(waiter, height),
             Ok(Some((block, proof))) => {
@@ -108,10 +115,13 @@ async fn settle_archived(node: &Service, height: Height, mut waiters: Vec<(Waite
                     waiter.answer(Outcome::Final(placed));
                 }
             }
-            // Only `busy` says anything of the others.
+            // Only `busy` says anything of the others. Those that there is no time for are told the same.
             Err(problem) => {
-                let others = waiters.extract_if(.., |_| problem.code == Code::Busy);
-                again.extend(reject(others.map(|(other, _)| other).chain([waiter]), &problem));
+                in_vain += asked.elapsed();
+                again.extend(reject([waiter], &problem));
+                if problem.code == Code::Busy || in_vain >= MOST_TIME_IN_VAIN {
+                    again.extend(reject(waiters.drain(..).map(|(other, _)| other), &Code::Busy.into()));
+                }
             }
         }
     }
