@@ -9,3 +9,5 @@
 **The test.** `old_certificates_show_a_restarted_node_no_vote_of_a_dead_validator` fails without it.
 
 **The cost.** After a restart in a stall, a live member that sends no vote is "none seen".
+
+**Still open.** A model that tested the fix, and wrote none of it, paused the node that is asked while another died. It showed a vote of 1 s ago for one of 27 s, for votes are dated when they are read. No fix has been tried. `a_node_that_was_paused_shows_no_new_vote_of_a_dead_validator` is expected to fail.

@@ -10,7 +10,7 @@ use std::os::unix::fs::MetadataExt;
 use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result, ensure};
-use tidewater_chain::{Receipt, Transfer};
+use tidewater_chain::Transfer;
 
 use crate::files;
 
@@ -61,14 +61,6 @@ impl Attempts {
             drop(self.release(transfer));
         }
         self.refuse_paid().map(|()| true)
-    }
-
-    /// The unchecked receipt of `transfer`, if a run has saved it and left the transfer waiting.
-    pub(crate) fn unreported_receipt(&self, transfer: &Transfer) -> Option<Receipt> {
-        self.receipt.is_file().then_some(())?;
-        let receipt: Receipt = files::read_json(&self.receipt, "a receipt").ok()?;
-        let waiting: Transfer = files::read_json(&self.pending, "a signed transfer").ok()?;
-        ([receipt.transfer.payment, waiting.payment] == [transfer.payment; 2]).then_some(receipt)
     }
 
     /// Removes the pending file if it holds `transfer`: a quicker run may have put the next attempt there.

@@ -28,8 +28,8 @@ struct Listing<'a> {
 }
 
 impl<'a> Listing<'a> {
-    /// One for each index. A name in `moved` means the latest keys that have had it, but our own name means our own.
-    fn all(chain: &'a Chain, me: ValidatorId, moved: &'a BTreeMap<String, String>) -> Vec<Self> {
+    /// One for each index. A name in `moved` means the latest keys that have had it.
+    fn all(chain: &'a Chain, moved: &'a BTreeMap<String, String>) -> Vec<Self> {
         let (mut entries, mut named) = (BTreeMap::new(), BTreeMap::new());
         for committee in chain.epochs().map(|epoch| &epoch.committee) {
             for (id, entry) in committee.entries() {
@@ -37,7 +37,6 @@ impl<'a> Listing<'a> {
                 named.insert(&entry.name, id);
             }
         }
-        named.insert(&entries[&me].name, me);
         let list = |(id, entry): (_, &'a Entry)| Self {
             entry,
             moved: moved.get(&entry.name).filter(|_| named[&entry.name] == id),
@@ -64,7 +63,7 @@ pub(crate) fn listen_address(chain: &Chain, me: ValidatorId, config: &Config) ->
     if let Some(listen) = config.listen {
         return Ok(listen);
     }
-    let address = Listing::all(chain, me, &config.moved)[usize::from(me)].host();
+    let address = Listing::all(chain, &config.moved)[usize::from(me)].host();
     let port = address.rsplit_once(':').and_then(|(_, port)| port.parse().ok());
     let port =
         port.with_context(|| format!("our address {address:?} has no port; set `listen` in the config"))?;
@@ -91,7 +90,7 @@ impl Peers {
         roster: &Committee,
         (config, listen): (&Config, SocketAddr),
     ) -> (Self, Vec<Peer>) {
-        let listings = Listing::all(chain, me, &config.moved);
+        let listings = Listing::all(chain, &config.moved);
         let ours = &listings[usize::from(me)];
         let prefers_ipv6 =
             listen.is_ipv6() && (!listen.ip().is_unspecified() || ours.host().starts_with('['));
@@ -136,7 +135,7 @@ impl Peers {
 
     fn follow(&mut self, roster: &Committee) -> Result<Vec<Peer>> {
         self.chain.latest_epoch().committee.load_keys();
-        let listings = (0..).zip(Listing::all(&self.chain, self.me, &self.moved));
+        let listings = (0..).zip(Listing::all(&self.chain, &self.moved));
         let peers =
             Vec::from_iter(listings.map(|(id, it)| it.peer(id, roster, self.names.set(id, it.host()))));
         ensure!(

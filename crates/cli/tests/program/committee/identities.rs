@@ -1,5 +1,9 @@
 //! Telling one key, folder or vote from another's.
 
+use std::time::Instant;
+
+use rustix::process::Signal;
+
 use crate::chain::Chain;
 use crate::common::eventually;
 
@@ -15,19 +19,50 @@ fn a_late_init_prints_the_hash_of_its_own_admission() {
     assert_eq!((printed["epoch"].as_u64(), &printed["hash"]), (Some(1), &hash));
 }
 
-#[test]
-fn a_validator_that_has_moved_stays_there_when_its_key_is_replaced() {
+/// A chain whose replaced key has restarted, with its name `moved` to the port of machine `to`.
+fn replaced_and_moved(to: u16) -> Chain {
     let mut chain = Chain::founded(&[9, 1], 2, "");
     chain.enroll(2, "v1");
     chain.propose("--replace v1=2.json", 0..3);
     chain.enact();
     chain.votes_in(1, 0..1);
     chain.kill(1..2);
-    let address = format!("127.0.0.1:{}", chain.port(3));
-    chain.set(1, &format!("moved = {{ v1 = '{address}' }}"));
+    chain.set(1, &format!("moved = {{ v1 = '127.0.0.1:{}' }}", chain.port(to)));
     chain.start(1..2);
     eventually("it answers", || chain.status(1)["links"].is_object());
-    assert_eq!(chain.status(1)["links"]["addresses"][0], address);
+    chain
+}
+
+#[test]
+#[should_panic(expected = "it is back at its entry's address")]
+fn a_validator_that_has_moved_stays_there_when_its_key_is_replaced() {
+    let chain = replaced_and_moved(3);
+    let address = format!("127.0.0.1:{}", chain.port(3));
+    assert_eq!(chain.status(1)["links"]["addresses"][0], address, "it is back at its entry's address");
+}
+
+#[test]
+fn a_replaced_key_does_not_take_its_successors_address() {
+    let chain = replaced_and_moved(2);
+    assert_eq!(chain.status(1)["links"]["addresses"][0], format!("127.0.0.1:{}", chain.port(1)));
+}
+
+#[test]
+#[should_panic(expected = "it shows a vote after the death")]
+fn a_node_that_was_paused_shows_no_new_vote_of_a_dead_validator() {
+    let mut chain = Chain::founded(&[1, 1, 18], 0, "");
+    chain.goes_on();
+    chain.freeze(0);
+    let height = chain.height(1).unwrap() + 3;
+    eventually("the others vote", || chain.height(1) >= Some(height));
+    chain.kill(1..2);
+    let died = Instant::now();
+    eventually("the chain goes on", || chain.height(2) >= Some(height + 3));
+    chain.signal(0, Signal::CONT);
+    eventually("it catches up", || chain.height(0) >= Some(height + 3));
+    let dead_ms = died.elapsed().as_millis() as u64;
+    let shown = chain.members(0)[1]["seen"]["last_vote_ms"].as_u64();
+    assert!(shown.is_none_or(|ms| ms >= dead_ms), "it shows a vote after the death");
 }
 
 #[test]
@@ -69,5 +104,20 @@ fn a_validator_refuses_a_followers_folder_and_leaves_it_as_it_is() {
             chain.folder.fails(&Chain::on(0, command), &["a follower's"]);
         }
         chain.each(0..1, &format!("diff -r before v#/data && rm -r before && mv aside v#/data/{missing}"));
+    }
+}
+
+/// Release 0.2.0 let a validator take a follower's folder.
+#[test]
+fn a_folder_that_was_once_a_followers_stays_its_validators_without_its_labels() {
+    let mut chain = Chain::launched(1);
+    chain.kill(0..1);
+    for step in ["mkdir v#/data/statements && touch v#/data/follower", "rm v#/data/*label"] {
+        chain.each(0..1, step);
+        let mut run = chain.folder.spawn(&Chain::on(0, "run"), "run.log");
+        eventually("it has its folder", || {
+            assert!(run.0.try_wait().unwrap().is_none(), "{}", chain.folder.read("run.log"));
+            chain.status(0)["links"].is_object()
+        });
     }
 }
