@@ -70,10 +70,7 @@ fn a_damaged_run_never_says_no_and_is_made_again() {
 
 #[test]
 fn a_rebuilding_that_meets_a_damaged_block_asks_for_it() {
-    let world = World::new(300, 1);
-    world.checkpoint_at(300);
-    flip(&world.segment(), world.place_of(7));
-    fs::remove_dir_all(world.path("ids")).unwrap();
+    let world = with_a_lost_block();
     let mut store = world.open();
     let answer = locate(&store.archive, &Hash::ZERO);
     assert!(matches!(answer, Err(Error::Damaged { block }) if block == world.block(7).id()));
@@ -110,4 +107,23 @@ fn a_stretch_that_has_lost_its_rows_too_is_named_several_blocks_at_a_time() {
     let mut store = world.open();
     crate::world::eventually(|| store.log.flush().is_ok() && !store.archive.damaged_blocks().is_empty());
     assert!(store.archive.damaged_blocks().len() >= 8, "each block waits for its child");
+}
+
+/// The index is to be rebuilt, and block 7 is damaged.
+fn with_a_lost_block() -> World {
+    let world = World::new(300, 1);
+    world.checkpoint_at(300);
+    flip(&world.segment(), world.place_of(7));
+    fs::remove_dir_all(world.path("ids")).unwrap();
+    world
+}
+
+/// A known issue.
+#[test]
+#[should_panic(expected = "the rebuilding stops at the lost block")]
+fn the_sound_blocks_below_a_lost_one_are_indexed_again() {
+    let world = with_a_lost_block();
+    let store = world.open();
+    let found = locate(&store.archive, &world.block(3).body().ids()[0]);
+    assert_eq!(found.ok(), Some(Some((3, 0))), "the rebuilding stops at the lost block");
 }
