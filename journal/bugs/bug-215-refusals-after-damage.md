@@ -18,5 +18,7 @@
 Fetching the stretch's headers from a peer in one go is the fix to try. `a_stretch_that_has_lost_its_rows_too_is_named_several_blocks_at_a_time` is expected to fail.
 
 **Found later, and open,** by a model that tested this fix and wrote none of it. If nobody can mend the block, the refusals never end, even for a transfer that has only just expired. Any gap in the index fails a search, and the rebuilding stops at that block.
-We tried passing over the gaps outside a transfer's life. That showed that the rebuilding names the damage before it adopts the sound blocks above it. With that order changed, the test of stretches above timed out in its one run. We did not trace why, and left the change out.
+We tried passing over the gaps outside a transfer's life. That showed that the rebuilding names the damage before it adopts the sound blocks above it. The change was not finished, and is left out.
 `the_sound_blocks_below_a_lost_one_are_indexed_again` is expected to fail. No test covers the refused expiries.
+
+**A race in the fix.** A block that was mended just after the rebuilding had read it was still named as damaged, and the rebuilding then stood still. The test of stretches hung in 2 of 24 runs; we first blamed the attempt above. The rebuilding now looks again if any block was mended meanwhile.

@@ -76,6 +76,8 @@ struct Tiers {
     recent: Vec<Arc<BlockKeys>>,
     /// The next few damaged blocks that keep a gap from being filled.
     stuck_on: Vec<BlockId>,
+    /// How often a block may have been mended. Damage that was seen before the last time is looked at again.
+    mends: u64,
 }
 
 impl Tiers {
@@ -124,7 +126,8 @@ impl IdIndex {
                 remove(&name.path(&dir))?;
             }
         }
-        let tiers = Tiers { first, runs, recent_from: tip + 1, recent: Vec::new(), stuck_on: Vec::new() };
+        let tiers =
+            Tiers { first, runs, recent_from: tip + 1, recent: Vec::new(), stuck_on: Vec::new(), mends: 0 };
         let tiers = Mutex::new(Arc::new(tiers));
         let index =
             Self { dir, reader, run_weight, tiers, tasks: Mutex::default(), closing: Closing::default() };
@@ -241,7 +244,7 @@ impl IdIndex {
 
     /// A damaged block may have been mended.
     pub(crate) fn retry(&self) {
-        self.change(|tiers| tiers.stuck_on.clear());
+        self.change(|tiers| (tiers.stuck_on, tiers.mends) = (Vec::new(), tiers.mends + 1));
     }
 
     /// Starts whatever background work is due, and reports any that failed.

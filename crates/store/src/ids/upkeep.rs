@@ -121,7 +121,7 @@ impl IdIndex {
     /// Indexes one run's worth from the top of `gap`, or as far as a damaged block. Damage comes in stretches, so it then looks
     /// a little further for more.
     fn fill(&self, gap: Span) -> Result<()> {
-        let (mut blocks, mut weight) = (Vec::new(), 0);
+        let (mut blocks, mut weight, mends) = (Vec::new(), 0, self.view().mends);
         for height in (gap.first..=gap.last).rev() {
             match self.read_keys(height) {
                 Ok(keys) => {
@@ -136,7 +136,11 @@ impl IdIndex {
                         }
                     }
                     damaged.dedup();
-                    self.change(|tiers| tiers.stuck_on = damaged);
+                    self.change(|tiers| {
+                        if tiers.mends == mends {
+                            tiers.stuck_on = damaged;
+                        }
+                    });
                     break;
                 }
                 Err(error) => return Err(error),
