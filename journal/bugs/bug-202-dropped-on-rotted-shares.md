@@ -18,6 +18,6 @@ By arithmetic, 80% keeps up among 1,200 with stakes by the square root of rank, 
 
 **A wrong guess.** Answers at first lived as long as their roll. An older test then showed restored blocks going on the audit that had let the log's copy go a second before.
 
-**Attacked.** We guessed that old shares had left the kernel's cache. Another model flipped the bits on the device, and all five dropped their blocks again, for the scrub keeps the cache warm. Each read of a share now evicts it first, so an old block that many ask for costs a read of the disk each time. `a_share_that_has_rotted_on_the_disk_is_not_read_from_the_cache` fails without that.
+**Found later,** by a model that tested this fix and wrote none of it. Audits read the cache of the kernel, so rot on the device passed. Our guess that old shares had left it was wrong. Each reading now evicts its file first. Leavers were also released on any reading since the start, so a hand-over now reads every share again, which delays their release by as long as the check after a start. Tests: `…_sound_only_in_the_kernels_cache`, `a_leaver_with_the_last_whole_copies_…`.
 
-**What is left.** Leavers are still released on each member's reading since its start, with no audit. A surplus share that is kept serves only its holder's answers.
+**What is left.** A surplus share that is kept serves only its holder's answers.

@@ -14,3 +14,5 @@ That answers for blocks, slots and transfers. A transfer is never ruled out whil
 **What it cost.** One message and two kinds of parcel, which 0.2.0 ignores.
 
 **What is left.** Part of a volume cannot be coded, so its blocks stay with their holders alone. A proof that is sent singly has at most 512 headers.
+
+**Found later,** by a model that tested this fix and wrote none of it. A search waited for one damaged block, and never reached the later ones. It now goes on, and still never says absent. Test: `a_damaged_block_in_the_last_whole_copy_…`.

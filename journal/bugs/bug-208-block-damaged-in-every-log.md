@@ -14,3 +14,5 @@
 
 **Still open.** With no follower the chain stays halted, though each byte is sound in some log. That was not attempted. It takes serving bytes that fail their checksum, and choosing among the versions of each transfer by its signature.
 `a_block_that_is_damaged_in_another_place_in_each_log_is_pieced_together` is expected to fail.
+
+**Found later,** by a model that tested this fix and wrote none of it. `restore` brought only what a log remembered as final, so never the last block. It now feeds any validator that has not caught up. Test: `the_last_final_block_is_restored_…`.

@@ -13,3 +13,5 @@
 **What it cost.** Six more roll calls in such a search.
 
 **What is left.** A sound volume is still missed if all seven are lost.
+
+**Found later,** by a model that tested this fix and wrote none of it. The same seven probes always missed a sound volume among lost ones. The search now also tries a share of our own. Test: `the_slots_of_a_sound_volume_among_lost_ones_are_found`.

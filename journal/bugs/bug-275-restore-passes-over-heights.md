@@ -11,3 +11,5 @@
 **Tests.** `restore_fails_if_it_has_left_out_any_of_the_heights_that_were_named`.
 
 **What it cost.** A range that reaches past the chain's end now gives status 1, after all that could come has come.
+
+**Found later,** by a model that tested this fix and wrote none of it. `restore` left a volume at its first failure. It now takes four in a row, and with `--heights` tries every block. Test: `restore_goes_on_past_a_block_that_its_source_lacks`.

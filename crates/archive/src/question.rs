@@ -10,7 +10,7 @@ use crate::catalogue::block_stripes;
 use crate::context::{Context, Terms};
 use crate::library::Library;
 use crate::outline::Outline;
-use crate::{Answer, Question, Volume, index};
+use crate::{Answer, Parcel, Question, Volume, index};
 
 pub(crate) enum Inquiry {
     /// The first block in `slot` or after it is in one of these volumes.
@@ -146,7 +146,9 @@ fn narrow(
     volumes: &mut Range<Volume>,
 ) -> Option<Option<Height>> {
     let decides = |header: &Header| header.parent.slot < slot && slot <= header.slot;
-    for volume in probes(volumes.clone()) {
+    let (mut probes, mut rest) = (probes(volumes.clone()), Some(volumes.clone()));
+    // If all of those are lost, any share of our own has its volume's headers.
+    while let Some(volume) = probes.next().or_else(|| library.shelf.first_held(rest.take()?)) {
         if let Some(outline) = library.outline(cx, volume) {
             match outline.headers().iter().find(|header| header.slot >= slot) {
                 Some(header) if decides(header) => return Some(Some(header.height)),
@@ -216,14 +218,27 @@ fn scan(
         .flat_map(Outline::headers)
         .filter(|it| it.transfers == 0)
         .for_each(|it| *passed |= bit(it.height));
-    let Some(next) = heights.clone().find(|&it| *passed & bit(it) == 0) else { return Some(Vec::new()) };
-    let remnant = library.remnants(cx, volume).into_iter().find(|&it| *passed & bit(it) == 0);
-    let height =
-        remnant.or_else(|| (outline.is_some() && library.is_held_whole(cx, volume)).then_some(next))?;
-    std::mem::take(may_scan).then_some(())?;
-    let is_there = library.whole_block(cx, height)?.body().ids().contains(id);
-    *passed |= bit(height);
-    is_there.then(|| vec![height])
+    let left = Vec::from_iter(heights.clone().filter(|&it| *passed & bit(it) == 0));
+    if left.is_empty() {
+        return Some(Vec::new());
+    }
+    let mut held = library.remnants(cx, volume);
+    held.retain(|it| left.contains(it));
+    if outline.is_some() && library.is_held_whole(cx, volume) {
+        held.extend(left);
+    }
+    (!held.is_empty() && std::mem::take(may_scan)).then_some(())?;
+    for height in held {
+        if let Some(block) = library.whole_block(cx, height) {
+            *passed |= bit(height);
+            return block.body().ids().contains(id).then(|| vec![height]);
+        }
+        // One that does not come is never passed, but the transfer may be in a later one.
+        if !library.has_failed(Parcel::Block(height)) {
+            break;
+        }
+    }
+    None
 }
 
 fn prove(

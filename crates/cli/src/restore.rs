@@ -11,7 +11,7 @@ use serde_json::json;
 use tidewater_api::Code;
 use tidewater_chain::Height;
 use tidewater_client::{Client, Endpoint, ProvenBlock, within};
-use tidewater_node::{Config, cut_off_blocks, restore_block, wanted_blocks};
+use tidewater_node::{Config, awaited_block, cut_off_blocks, restore_block, wanted_blocks};
 use tokio::task::spawn_blocking;
 
 use crate::connection::UrlParser;
@@ -68,21 +68,22 @@ impl Restore {
             next = volume.end() + 1;
             let blocks = next - volume.start();
             spinner.set_message(format!("Restoring blocks from height {}", volume.start()));
-            match restore_volume(&client, &data_dir, volume, out).await? {
-                Ok(()) => restored += blocks,
-                Err(failure) => {
-                    // A source that keeps only the later blocks is worth going on with, but no other.
-                    self.require_a_source(&client).await?;
-                    missed += blocks;
-                    first_failure.get_or_insert(failure);
-                }
+            // Each failure may take many seconds.
+            let most_failures = if self.heights.is_some() { usize::MAX } else { AT_ONCE };
+            let (brought, failure) = restore_blocks(&client, &data_dir, volume, most_failures, out).await?;
+            restored += brought;
+            if let Some(failure) = failure {
+                // A source that keeps only the later blocks is worth going on with, but no other.
+                self.require_a_source(&client).await?;
+                missed += blocks - brought;
+                first_failure.get_or_insert(failure);
             }
         }
         drop(spinner);
         if let Some(failure) = first_failure {
             bail!(
-                "{restored} blocks are restored, but not the volumes of {missed} more; run this again with a follower that has \
-                 kept them. The first failure: {failure:#}"
+                "{restored} blocks are restored, but not {missed} more; run this again with a follower that has kept them, or \
+                 with --heights to try every one. The first failure: {failure:#}"
             );
         }
         if rejoined.contains(&next) {
@@ -125,8 +126,16 @@ impl Restore {
 
 /// Brings the blocks that damage has cut off from the validator's chain, and gives their heights.
 async fn restore_chain(client: &Client, data_dir: &Path, out: Output) -> Result<Range<Height>> {
-    let Some(heights) = cut_off_blocks(data_dir)? else { return Ok(0..0) };
-    let outcome = restore_volume(client, data_dir, heights.clone(), out).await?;
+    let (mut heights, mut failure) = (0..0, None);
+    if let Some(cut_off) = cut_off_blocks(data_dir)? {
+        heights = *cut_off.start()..cut_off.end() + 1;
+        (_, failure) = restore_blocks(client, data_dir, cut_off, 1, out).await?;
+    }
+    let awaited = restore_awaited(client, data_dir, out).await?;
+    heights = if heights.is_empty() { awaited } else { heights.start..heights.end.max(awaited.end) };
+    if heights.is_empty() {
+        return Ok(heights);
+    }
     // Its own log may have the last few, if the source lacks them. And only once it has caught up does it know what else it lacks.
     let end = Instant::now() + PATIENCE;
     while Instant::now() < end
@@ -135,28 +144,51 @@ async fn restore_chain(client: &Client, data_dir: &Path, out: Output) -> Result<
         tokio::time::sleep(PAUSE).await;
     }
     if let Some(left) = cut_off_blocks(data_dir)? {
-        let cause = outcome.err().unwrap_or_else(|| anyhow!("run this again"));
+        let cause = failure.unwrap_or_else(|| anyhow!("run this again"));
         return Err(cause.context(format!("the validator's chain still ends before height {}", left.start())));
     }
-    Ok(*heights.start()..heights.end() + 1)
+    Ok(heights)
 }
 
-/// The outer error is the validator's, and the inner one the sources'.
-async fn restore_volume(
+/// Brings the blocks after the validator's last, until it has caught up or the sources have no more. Gives their heights.
+async fn restore_awaited(client: &Client, data_dir: &Path, out: Output) -> Result<Range<Height>> {
+    let Some(first) = awaited_block(data_dir)? else { return Ok(0..0) };
+    let mut next = first;
+    // One that has got ahead of us has its blocks from peers.
+    while awaited_block(data_dir)?.is_some_and(|it| it <= next)
+        && restore_blocks(client, data_dir, next..=next, 1, out).await?.1.is_none()
+    {
+        next += 1;
+    }
+    Ok(first..next)
+}
+
+/// Gives up after `most_failures` in a row. Gives how many it brought, and the sources' first failure. An error is the validator's.
+async fn restore_blocks(
     client: &Client,
     data_dir: &Path,
-    volume: RangeInclusive<Height>,
+    heights: RangeInclusive<Height>,
+    most_failures: usize,
     out: Output,
-) -> Result<Result<()>> {
-    let mut blocks = stream::iter(volume).map(|height| fetch(client, height)).buffered(AT_ONCE);
-    while let Some(block) = blocks.next().await {
-        let (block, data_dir) = match block {
-            Ok(block) => (block, data_dir.to_owned()),
-            Err(failure) => return Ok(Err(failure)),
-        };
-        spawn_blocking(move || hand_over(&data_dir, &block, out)).await??;
+) -> Result<(u64, Option<anyhow::Error>)> {
+    let mut blocks = stream::iter(heights).map(|height| fetch(client, height)).buffered(AT_ONCE);
+    let (mut brought, mut failures, mut first_failure) = (0, 0, None);
+    while failures < most_failures
+        && let Some(block) = blocks.next().await
+    {
+        match block {
+            Ok(block) => {
+                let data_dir = data_dir.to_owned();
+                spawn_blocking(move || hand_over(&data_dir, &block, out)).await??;
+                (brought, failures) = (brought + 1, 0);
+            }
+            Err(failure) => {
+                failures += 1;
+                first_failure.get_or_insert(failure);
+            }
+        }
     }
-    Ok(Ok(()))
+    Ok((brought, first_failure))
 }
 
 async fn fetch(client: &Client, height: Height) -> Result<ProvenBlock> {

@@ -49,12 +49,16 @@ impl Shares {
         Ok(if_present(path.metadata()).context("read", &path)?.map_or(0, |it| it.len()))
     }
 
-    /// So many bytes of a volume's file, or fewer if it ends first. They come from the disk, for the kernel's cache would hide rot.
+    /// So many bytes of a volume's file, or fewer if it ends first.
     pub fn read(&self, volume: u64, offset: u64, length: usize) -> Result<Vec<u8>> {
         let path = self.path(volume);
-        let read =
-            |file| evict_from(&file, offset).and_then(|()| read_once(&file, offset, length)?.or_fail());
-        File::open(&path).and_then(read).context("read", &path)
+        File::open(&path).and_then(|file| read_once(&file, offset, length)?.or_fail()).context("read", &path)
+    }
+
+    /// Has the kernel forget a volume's file, if there is one, so that it is next read from the disk.
+    pub fn evict(&self, volume: u64) -> Result<()> {
+        let path = self.path(volume);
+        if_present(File::open(&path).and_then(|file| evict_from(&file, 0))).map(drop).context("read", &path)
     }
 
     /// Adds to the draft of a volume's file. The caller sets the pace.

@@ -92,6 +92,10 @@ impl archive::Disk for View<'_> {
         Some(rest[..length.min(rest.len())].to_vec())
     }
 
+    fn evict(&mut self, _: Volume) -> bool {
+        true
+    }
+
     fn append(&mut self, volume: Volume, bytes: &[u8]) -> io::Result<()> {
         self.disk.shelf.drafts.entry(volume).or_default().extend(bytes);
         Ok(())

@@ -158,6 +158,11 @@ impl Library {
         None
     }
 
+    /// Whether a block or a stripe has been asked for whole, in vain so far.
+    pub(crate) fn has_failed(&mut self, parcel: Parcel) -> bool {
+        matches!(self.gatherings.peek(parcel), Some(Gathering::Whole(it)) if it.has_failed)
+    }
+
     /// The header and the transfers of the block at `height`, by itself.
     pub(super) fn remnant(&mut self, cx: &mut Context, height: Height) -> Option<(Header, Bytes)> {
         let volume = cx.terms.volume_of(height);
@@ -165,8 +170,7 @@ impl Library {
             Some(outline) => (outline.entry(height).0, outline.locate(height)),
             None => (self.remnant_entry(cx, height)?.0, None),
         };
-        let gathering = stripe.and_then(|(stripe, _)| self.gatherings.peek(Parcel::Stripe(volume, stripe)));
-        let has_failed = matches!(gathering, Some(Gathering::Whole(it)) if it.has_failed);
+        let has_failed = stripe.is_some_and(|(stripe, _)| self.has_failed(Parcel::Stripe(volume, stripe)));
         Some((header, self.remnant_transfers(cx, header, has_failed)?))
     }
 

@@ -148,3 +148,54 @@ fn lost_volumes_do_not_hide_the_slots_of_sound_ones() {
         assert_eq!(world.ask(2, Question::Slot(8 * lost.start + 2)), Answer::Unavailable);
     }
 }
+
+#[test]
+fn whole_blocks_do_not_go_on_the_word_of_shares_that_are_sound_only_in_the_kernels_cache() {
+    let mut world = roomy(&[1; 5], &LONG);
+    for id in 0..5 {
+        let disk = &mut world.members[id].disk;
+        (disk.cached, disk.room) = (disk.files.clone(), 0);
+        rot(&mut world, id);
+    }
+    world.run_until(|world| world.members.iter().all(|member| member.disk.first > 40));
+    world.members.iter_mut().for_each(|member| member.disk.cached.clear());
+    (1..=40).for_each(|height| world.check(4, Question::Block(height), height));
+}
+
+#[test]
+fn a_leaver_with_the_last_whole_copies_is_not_released_on_shares_that_have_rotted_unread() {
+    let mut world = roomy(&[1; 5], &LONG);
+    (0..4).for_each(|id| world.members[id].disk.room = 0);
+    world.run_until(|world| world.members[..4].iter().all(|member| member.disk.first > 400));
+    world.change(vec![Change::ReplaceKeys { member: 4, entry: tidewater_chain::testing::entry(5) }]);
+    (0..4).for_each(|id| rot(&mut world, id));
+    world.members[5].disk.files = world.members[4].disk.files.clone();
+    world.start(5);
+    world.run_until(|world| world.stock(4).is_released());
+    world.stop(4);
+    (1..=40).for_each(|height| world.check(0, Question::Block(height), height));
+}
+
+#[test]
+fn a_damaged_block_in_the_last_whole_copy_does_not_hide_the_transfers_after_it() {
+    let mut world = without_the_third_volume(1);
+    let disk = &mut world.members[0].disk;
+    (disk.first, disk.room, disk.damaged) = (1, Height::MAX, 9);
+    world.start(0);
+    world.run_for(10.0);
+    world.check(3, look_up(&world, 12), 12);
+    assert_eq!(world.ask(3, look_up(&world, 9)), Answer::Unavailable);
+}
+
+#[test]
+fn the_slots_of_a_sound_volume_among_lost_ones_are_found() {
+    for sound in 0..12 {
+        let mut world = World::archived(&[1; 5], &[1; 48]);
+        for id in 0..5 {
+            world.members[id].disk.files.retain(|&volume, _| volume == sound || volume >= 12);
+            world.start(id);
+        }
+        let answer = world.ask(2, Question::Slot(8 * sound + 2));
+        assert!(matches!(answer, Answer::Proof(it) if it.header.height == 4 * sound + 1), "{sound}");
+    }
+}

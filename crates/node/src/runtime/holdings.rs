@@ -151,6 +151,10 @@ impl Disk for Holdings<'_> {
         self.found(self.shares.read(volume, offset, length).map(Some))
     }
 
+    fn evict(&mut self, volume: Volume) -> bool {
+        self.found(self.shares.evict(volume).map(Some)).is_some()
+    }
+
     fn append(&mut self, volume: Volume, bytes: &[u8]) -> io::Result<()> {
         self.shares.append(volume, bytes).map_err(io::Error::other)
     }

@@ -87,12 +87,13 @@ fn nor_does_a_checkpoint() {
 }
 
 #[test]
-fn a_share_that_has_rotted_on_the_disk_is_not_read_from_the_cache() {
+fn a_share_that_has_rotted_on_the_disk_shows_it_once_evicted() {
     let world = World::new(1, 1);
     let mut shares = world.open().log.shares();
     shares.append(0, &[7; 64]).unwrap();
     shares.publish(0).unwrap();
     let share = world.segment().parent().unwrap().join("../shares/000000/000000000");
     ONLY_CACHED.lock().unwrap().push((share.canonicalize().unwrap(), 8..16));
+    shares.evict(0).unwrap();
     assert_eq!(shares.read(0, 8, 8).unwrap(), [0; 8]);
 }

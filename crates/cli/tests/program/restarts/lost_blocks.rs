@@ -116,3 +116,69 @@ fn restore_fails_if_it_has_left_out_any_of_the_heights_that_were_named() {
     assert_eq!(chain.folder.json(&restore("1-8"))["restored_blocks"], 8);
     chain.folder.fails(&restore("1-1000000"), &["blocks are restored, but not those from height"]);
 }
+
+/// Flips a bit wherever the log in the folder `data` has these `bytes`.
+fn damage(chain: &Chain, data: &str, bytes: &[u8]) {
+    use std::os::unix::fs::FileExt;
+    let path = chain.folder.path(&format!("{data}/log/00000000"));
+    let (log, file) =
+        (std::fs::read(&path).unwrap(), std::fs::File::options().write(true).open(path).unwrap());
+    for (place, _) in (0..).zip(log.windows(bytes.len())).filter(|(_, it)| *it == bytes) {
+        file.write_all_at(&[bytes[0] ^ 1], place).unwrap();
+    }
+}
+
+#[test]
+fn the_last_final_block_is_restored_though_no_log_remembers_that_it_was_final() {
+    let mut chain = Chain::launched(2);
+    let [second, follower] = [1, 2].map(|id| format!("127.0.0.1:{}", chain.port(id)));
+    let _follower =
+        chain.folder.spawn(&format!("follow --api {follower} --sources {second}"), "follower.log");
+    pay_and_follow(&chain, 2);
+    chain.kill(0..1);
+    eventually("the follower has all", || chain.metric(2, "height") == chain.metric(1, "height"));
+    chain.kill(1..2);
+    let last = chain.metric(2, "height") as u64;
+    let block: serde_json::Value =
+        serde_json::from_str(&chain.get(2, &format!("/v1/blocks/{last}"))).unwrap();
+    let header: tidewater_chain::Header = serde_json::from_value(block["proof"]["header"].clone()).unwrap();
+    chain.all().for_each(|id| damage(&chain, &format!("v{id}/data"), &borsh::to_vec(&header).unwrap()));
+    chain.start(chain.all());
+    eventually("both answer", || chain.all().all(|id| chain.height(id) >= Some(last - 1)));
+
+    chain.folder.ok(&Chain::on(1, &format!("restore --from {follower}")));
+    chain.goes_on();
+}
+
+/// The address of a proxy for the API at `port`, which hangs up on requests for block 2.
+fn without_the_second_block(port: u16) -> std::net::SocketAddr {
+    use std::io::{Read, Write};
+    use std::net::{Shutdown, TcpListener, TcpStream};
+    let listener = TcpListener::bind("127.0.0.1:0").unwrap();
+    let address = listener.local_addr().unwrap();
+    std::thread::spawn(move || {
+        for mut client in listener.incoming().flatten() {
+            let mut node = TcpStream::connect(("127.0.0.1", port)).unwrap();
+            let (mut from, mut to) = (node.try_clone().unwrap(), client.try_clone().unwrap());
+            std::thread::spawn(move || std::io::copy(&mut from, &mut to));
+            std::thread::spawn(move || {
+                let mut request = [0; 4096];
+                while let Ok(length @ 1..) = client.read(&mut request)
+                    && !String::from_utf8_lossy(&request[..length]).contains("/v1/blocks/2")
+                    && node.write_all(&request[..length]).is_ok()
+                {}
+                client.shutdown(Shutdown::Both)
+            });
+        }
+    });
+    address
+}
+
+#[test]
+fn restore_goes_on_past_a_block_that_its_source_lacks() {
+    let mut chain = Chain::prepare_with(&[1], 1, "--replay-window 32");
+    chain.launch();
+    eventually("a volume has ended", || chain.height(0) > Some(8));
+    let restore = format!("restore --from {} --heights 8", without_the_second_block(chain.port(0)));
+    chain.folder.fails(&Chain::on(0, &restore), &["7 blocks are restored", "block 2"]);
+}
