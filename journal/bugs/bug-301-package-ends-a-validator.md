@@ -10,4 +10,6 @@
 
 **Test.** `test_it_leaves_the_anchors_of_a_validator_that_runs_by_hand_to_their_owner` in `tools/check_package.py`, which failed before.
 
+**A wrong first command.** It printed `systemd-tmpfiles --create tidewater.conf`. A second model that tested the fix found that this hands over the folder, and not the anchors in it, so the service could not start. It now prints `chown -R`. No test checks that text.
+
 **Cost.** One more command when a validator that ran by hand becomes the service.
