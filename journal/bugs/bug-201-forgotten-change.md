@@ -25,3 +25,5 @@ A start from a checkpoint of 0.2.0 reads up to 1,200 rows more. If it lacks thos
 
 **What is left.** If every validator has a folder of 0.2.0 with both files old, nobody has the change, and the chain stops before its block. A newer `epochs` from any follower or backup should end that.
 In that last case an operator who confirms a restored folder is believed, as for any backup. Nor is there any such doubt if the label says that the chain has had no change, or every upgrade from 0.1.0 could need `confirm`. To slip through there, a restore must bring back the old label, delete both files of epochs, and leave the new log. And if a passed-over checkpoint was the only one that the log reaches back to, the validator lacks its log until its next fence, or its next start after the change is fetched.
+
+**Still open after a third model's try.** Changes that 0.2.0 learned are not copied to the log, so such a folder still gives up its log if both files of epochs are damaged. And the peers' answer is kept only in memory, so validators in doubt that all restart wait for each other, until `confirm`. That wait is new. It stays, for the fork was worse. Logging both facts should mend them, and was not tried.

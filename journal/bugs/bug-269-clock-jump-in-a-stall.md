@@ -14,4 +14,4 @@
 
 **Other ways, and wrong guesses.** By reading, machines that boot with the time of their last shutdown still agree with the stalled chain at their first reading, and doubt the true time for two minutes. A clock cannot tell that from a false jump ahead.
 
-**Again, at a restart.** A model that tested the fix, and wrote none of it, reproduced just that, with clocks that were 30 s slow for the first 2 s. Now a jump ahead is believed at once until the chain has been seen to move. `a_slow_clock_that_is_set_before_the_chain_has_moved_is_believed_at_once` fails without it. The cost is that a false jump ahead between a start and its first block is believed for as long as it lasts, as it already was after any stall of over 10 s. To let no first reading agree would have believed false jumps back as well.
+**A mend that was undone.** Another model showed that case on real processes. We then believed any jump ahead between a start and the first block. A third model let the clocks jump a day just then, and receipts were dated a day ahead, which 0.2.0 does not do. That breaks D119, so the mend is out, and the case is a known issue.

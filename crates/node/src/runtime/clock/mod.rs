@@ -51,8 +51,6 @@ pub(crate) struct Clock {
     agreed: Option<Setting>,
     /// The chain's time at the last reading.
     chain_ms: Option<UnixMs>,
-    /// Whether that has been the same at every reading.
-    has_only_stood: bool,
     /// Only where the chain's time cannot leap back.
     ceiling: Option<Ceiling>,
     has_warned: bool,
@@ -67,7 +65,6 @@ impl Clock {
             doubted: None,
             agreed: None,
             chain_ms: None,
-            has_only_stood: true,
             ceiling,
             has_warned: false,
         }
@@ -94,14 +91,11 @@ impl Clock {
         let (is_back, lasted) = (setting + NEAR_MS < believed, uptime.saturating_sub(doubted.1));
         let fits_chain =
             if is_back { ahead_ms >= -NEAR_MS } else { setting <= believed || ahead_ms <= NEAR_MS };
-        self.has_only_stood &= self.chain_ms.is_none_or(|last| last == chain_ms);
         let has_moved = self.chain_ms.replace(chain_ms) != Some(chain_ms);
         let is_believed = match (&self.ceiling, self.agreed) {
             (Some(_), _) if is_back => fits_chain || lasted >= Ceiling::DOUBT_OF_JUMP_BACK,
             (Some(_), _) => fits_chain || setting == capped,
             (None, None) => true,
-            // A machine that boots with the time of its shutdown agrees with a chain that has stood since.
-            (None, Some(_)) if self.has_only_stood && setting >= believed => true,
             (None, Some(agreed)) => {
                 // A stalled chain fits any jump back as long as the stall. So it can only undo a setting that it never agreed with.
                 let is_borne_out = fits_chain && (!is_back || believed > agreed + NEAR_MS);
