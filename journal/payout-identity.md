@@ -63,6 +63,18 @@ That bounds them at about 16 MB, since on an idle chain whole blocks are cheaper
 
 `an_old_height_does_not_end_a_search_early` failed once, and load was blamed. It was no race. For a few commits `Client::current_height` refused a status that was a replay window behind the barrier, which is what that test's proxy gives. Commit 12c33495 ended that.
 
+## Broken once more
+
+A model that tested the payouts, and wrote none of them, found these three.
+
+**Our own advice paid a finished payout of 0.2.0 again.** With its receipts gone, `pay` said to run step 0 alone. If the old command had `--restored no`, that disowned everything so far, the payout's own transfers too: 7,500 for 5,000. The advice now says `--restored yes`. And under `no` a run first looks for the references that its salt gives, and stops at one. It does not count them, for last month's step 0 would then pass for this month's payout. Test: `the_word_that_nothing_was_restored_…`.
+The cost: `no` now needs the blocks since the journal's last step, and that reading is not saved. Lines with references of their own stay open, as a known issue: another payout can have made the very same transfer, and `no` exists for that case.
+
+**A replaced journal of 0.2.0 sent its signed batch, and only then refused,** as under that release: 10,096 for 6,000. The check came after the resending, and only if a line was unsigned. It now comes first, if any line lacks a receipt. Test: `a_replaced_journal_does_not_send_…`.
+
+**With 200 ms slots and a round trip of 300 ms, `unpaid` was not said, and a right clock was blamed.** The reads after a period's end outlasted the margin of 1.6 s. Asking for the height and the block's proof together cut about 2 s to 1.68 s, still too long, so we undid it. The warning now names slow nodes too, and `a_line_ends_unpaid_though_…` is expected to fail.
+We did not read the clock when the block arrives: a node could then hold its next answer back until a copy has signed again, which `a_node_that_lags_by_just_over_…` forbids.
+
 ## A search that reads no blocks, not built
 
 In each later period a run could pay one of its two largest unpaid lines first, and sign the others only after that receipt. Two proofs of expiry would then rule out a whole period, at about a megabyte however full the chain is, and no slow link would be outrun.

@@ -40,3 +40,8 @@ The test is `a_follower_stores_no_block_of_retired_keys_…`. The cost: one smal
 
 **A silent node of two made a paid transfer undecided,** with a timeout under 3.6 s. The survey of epochs held the receipt, whatever time the call had. Now it runs by itself, and the receipt of a transfer that the call has sent waits half the timeout at most. In Rust it begins when signing is slow, so the waits overlap.
 The test is `a_silent_node_does_not_keep_a_receipt_back_…`. The cost: a timeout under 7.2 s gives slow nodes less time to show a change. Expiries and look-ups still wait in full.
+
+## Open: one busy node of two
+
+A third model showed what the vote of a `busy` node costs with no liar. While one node of two stays `busy`, old receipts fail, a new follower stays at height 0, and a new transfer ends undecided once a change is announced. Release 0.2.0 has no such vote.
+We kept it, for a forger beside a busy honest node looks the same, and can also replay the time when its change was only announced. Hash links up to a block of the latest committee would settle a past change, but take every header since, and were not built. `one_busy_node_of_two_…` is expected to fail.

@@ -130,6 +130,7 @@ impl Payout {
         match (names_payout, self.dry_run) {
             (true, false) => self.finish(out, &run).await,
             (true, true) => {
+                run.check_not_superseded()?;
                 if plan.id().is_none() {
                     run.resume_without_id().await?;
                 }

@@ -195,12 +195,13 @@ impl Journal {
                 *counts.entry(*step).or_default() += 1;
             }
         }
+        let answer = if self.plan.id().is_none() { ", with `--restored yes` and never `no`" } else { "" };
         counts.into_iter().try_for_each(|(step, count)| {
             let path = self.folder.join(receipts_name(step));
             check_lines(&path, count).with_context(|| {
                 format!(
                     "cannot read the receipts in {}. Put that file back, or fetch them again: copy 000000.step to an \
-                     empty folder, and name that with --journal",
+                     empty folder, and name that with --journal{answer}",
                     path.display()
                 )
             })

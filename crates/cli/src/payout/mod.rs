@@ -105,6 +105,7 @@ impl Run {
     }
 
     async fn pay_all(&self) -> Result<()> {
+        self.check_not_superseded()?;
         // What an earlier run signed comes first, for until it is settled the balance does not tell what can still be paid.
         self.in_batches(&self.places(is_signed), async |batch| self.send(batch).await).await?;
         // With an id, the present period needs no search: its transfers are the same in every run, and bear its mark.

@@ -140,7 +140,7 @@ impl Run {
         if !is_recent {
             note(&format!(
                 "warning: block {height} is dated {}, and this machine's clock reads {}, so the nodes may be hiding later \
-                 blocks; check the clock, or name other nodes with --api",
+                 blocks, or answer too slowly; check the clock, or name other or nearer nodes with --api",
                 date(made),
                 date(now)
             ));

@@ -43,8 +43,7 @@ impl Run {
             return Ok(());
         }
         let places = self.places(lacks_receipt);
-        let entry = |&place: &usize| (terms(&self.plan.payment(place, &self.rows[place], 0)), place);
-        let mut wanted = HashMap::from_iter(places.iter().map(entry));
+        let mut wanted = self.by_terms(places.iter().copied());
         let expiry = |&place: &usize| match self.journal.borrow().states()[place] {
             State::Expired(expires) => expires,
             _ => 0,
@@ -69,6 +68,32 @@ impl Run {
         }
         self.searched.set(self.searched.get().max(through));
         Ok(())
+    }
+
+    /// The first unpaid row that a block up to `through` pays under a reference which only this plan gives, and that block's
+    /// height. It passes over the other rows, so it does not count as a search.
+    pub(super) async fn find_own_reference(&self, through: Height) -> Result<Option<(usize, Height)>> {
+        let places = self.places(is_free).into_iter().filter(|&place| self.rows[place].reference.is_none());
+        let wanted = self.by_terms(places);
+        if wanted.is_empty() {
+            return Ok(None);
+        }
+        let first = self.searched.get() + 1;
+        let mut blocks = self.client.blocks(first);
+        let bar = progress("Searching the blocks", (through + 1).saturating_sub(first));
+        for height in first..=through {
+            let block = self.next_block(&mut blocks, height).await?;
+            let transfers = block.block().body().transfers();
+            if let Some(&place) = transfers.iter().find_map(|it| wanted.get(&terms(&it.payment))) {
+                return Ok(Some((place, height)));
+            }
+            bar.inc(1);
+        }
+        Ok(None)
+    }
+
+    fn by_terms(&self, places: impl Iterator<Item = usize>) -> HashMap<Terms, usize> {
+        places.map(|place| (terms(&self.plan.payment(place, &self.rows[place], 0)), place)).collect()
     }
 
     /// Whether the unpaid rows, and the periods to look for them in, are few enough for [`Self::audit`].

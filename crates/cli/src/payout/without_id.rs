@@ -1,9 +1,9 @@
 //! A payout that release 0.2.0 began signs as any other sender does, so only the user knows whose an equal payment is.
 
-use anyhow::{Result, ensure};
+use anyhow::{Result, bail, ensure};
 use tidewater_chain::Receipt;
 
-use super::{Run, is_free, notes};
+use super::{Run, is_free, lacks_receipt, notes};
 use crate::dates::date;
 use crate::output::note;
 
@@ -29,8 +29,26 @@ impl Run {
         }
         if self.restored == Some(Restored::No) {
             let now = self.client.current_height().await?;
+            if let Some((place, height)) = self.find_own_reference(now).await? {
+                bail!(
+                    "line {}: a run of this very journal paid it at height {height}, so the journal has lost steps.\nTo \
+                     finish that payout, give `--restored yes` instead. To pay the file once more, use a new id and journal.",
+                    self.rows[place].line
+                );
+            }
             self.journal.borrow_mut().disown(now);
             self.searched.set(self.searched.get().max(now));
+            return Ok(());
+        }
+        self.catch_up().await
+    }
+
+    /// Fails if another journal may have paid the rows without a receipt, be they signed or not.
+    pub(super) fn check_not_superseded(&self) -> Result<()> {
+        if self.plan.id().is_some()
+            || self.restored == Some(Restored::No)
+            || self.places(lacks_receipt).is_empty()
+        {
             return Ok(());
         }
         ensure!(
@@ -38,7 +56,7 @@ impl Run {
             "another journal has begun these same lines under the name that this one has or had, and may have paid them. \
              Put that one back, or add `--restored no` if they are to be paid once more"
         );
-        self.catch_up().await
+        Ok(())
     }
 
     /// Fails unless the user has said that this equal payment pays the row at `place`.

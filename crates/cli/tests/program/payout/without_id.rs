@@ -24,7 +24,7 @@ impl Release {
         Self::with(4096, references)
     }
 
-    fn with(window: u64, references: &[Option<Reference>]) -> Self {
+    pub(super) fn with(window: u64, references: &[Option<Reference>]) -> Self {
         let (rent, receiver) = (Rent::with(window, ""), account_key(101).address());
         let (folder, begun) = (&rent.chain.folder, rent.height());
         let line = |it: &Option<Reference>| {
@@ -166,4 +166,28 @@ fn a_lost_journal_is_known_by_its_note_under_each_name_that_it_has_had() {
     old.expect("moved --restored yes", 0, "dated 20", 1);
     old.rent.write_lines(2);
     old.expect("j", 3, "does not fit these lines", 1);
+}
+
+#[test]
+fn the_word_that_nothing_was_restored_does_not_disown_the_journals_own_transfers() {
+    let old = Release::with(256, &[Some(REFERENCE), None]);
+    old.begin("j", false);
+    old.expect("j --restored no", 0, "", 2);
+    old.rent.shell("rm -r j/receipts && mkdir backup && cp j/000000.step backup");
+    old.expect("backup --restored no", 3, "has lost steps", 2);
+    old.expect("j --restored no", 3, "--restored yes", 2);
+    old.expect("backup --restored yes", 0, "", 2);
+}
+
+#[test]
+fn a_replaced_journal_does_not_send_what_it_had_signed() {
+    let old = Release::new(&[None]);
+    old.begin("j", true);
+    old.rent.shell("mv j backup");
+    old.begin("j", false);
+    old.expect("j", 0, "", 1);
+    old.rent.shell("rm -r j && mv backup j");
+    for journal in ["j", "j --restored yes", "j --dry-run"] {
+        old.expect(journal, 3, "another journal has begun", 1);
+    }
 }

@@ -5,7 +5,7 @@ use std::sync::atomic::{AtomicUsize, Ordering::SeqCst};
 use std::time::Duration;
 
 use tidewater_chain::{ProofError, Receipt, Transfer};
-use tidewater_client::{Client, Endpoint, Error, Timing};
+use tidewater_client::{Client, Endpoint, Error, Fault, Timing};
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::net::{TcpListener, TcpStream};
 
@@ -125,6 +125,19 @@ async fn a_dead_source_holds_a_follower_of_old_blocks_up_only_once() {
         began.elapsed() < Timing::of(&stage.world.test.chain).objection_wait() * 30,
         "each run has waited for it"
     );
+}
+
+/// A forger beside an honest node that is busy looks the same.
+#[tokio::test]
+#[should_panic(expected = "the busy node withholds it")]
+async fn one_busy_node_of_two_does_not_withhold_a_block_of_an_earlier_committee() {
+    let (stage, _, _) = replayed();
+    let busy = refusing(&stage, 429, Arc::new(usize::MAX.into())).await;
+    let client = informed(&stage, vec![stage.world.serve(Conduct::Honest).await, busy], 3_000);
+    let answer = client.proof(1).await;
+    let is_withheld = matches!(&answer, Err(Error::Unanswered(faults)) if faults.iter().any(|it| it.1 == Fault::Unconfirmed));
+    assert!(!is_withheld, "the busy node withholds it");
+    assert!(answer.unwrap().is_some());
 }
 
 /// An honest node beside dead ones looks the same.
