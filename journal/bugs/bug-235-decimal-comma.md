@@ -9,3 +9,5 @@
 **The test.** `a_sum_with_a_comma_is_not_read_as_two_cells` fails without it.
 
 **The cost.** A reference such as `50 EUR` needs quotation marks. A bare `2500,50` is still an amount and the reference 50, as the guide has it: to refuse that would refuse every file with numbered references.
+
+**Attacked.** A later mend took at most three digits for decimals, and another model had `250,500000 USDC` paid as 250 units. Any number of digits counts again if the currency comes next.

@@ -57,8 +57,11 @@ pub(super) fn may_be_one_number(first: &str, second: &str, currency: Option<Curr
         _ => false,
     };
     let digits = second.trim_start().bytes().take_while(u8::is_ascii_digit).count();
-    let is_sum = ((1..=3).contains(&digits) || second.trim_start().starts_with('-'))
-        && currency_in(second, currency).is_some();
+    let unit = second.trim_start()[digits..].trim_start_matches([' ', '(']);
+    // More digits may be a year, unless the currency comes next.
+    let is_short = (1..=3).contains(&digits) || second.trim_start().starts_with('-');
+    let is_sum =
+        currency_in(second, currency).is_some_and(|it| is_short || digits > 0 && unit.starts_with(it));
     first.trim_end().ends_with(is_digit)
         && (is_sum || is_group && (first.trim().len() <= 3 || second.starts_with('0')))
 }

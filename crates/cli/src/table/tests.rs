@@ -258,7 +258,9 @@ fn a_name_or_a_country_is_no_currency() {
 
 #[test]
 fn a_currency_is_seen_in_any_case_and_in_a_comment_or_heading() {
-    for sum in ["250,50 Euros", "250,50 usd", "250,-- EUR", "250,50 (EUR)", "250,50 US dollars"] {
+    for sum in
+        ["250,50 Euros", "250,50 usd", "250,-- EUR", "250,50 (EUR)", "250,50 US dollars", "250,500000 EUR"]
+    {
         assert_refused(&format!("@,{sum}"), "may be one amount");
     }
     for text in ["@,1200,usd", "# amounts in USD\n@,1200", "In US Dollars\naddress,amount\n@,1200"] {
