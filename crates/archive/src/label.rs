@@ -71,7 +71,7 @@ impl Label {
         writer.and_then(|&writer| Self::decode(&label, writer).ok()).ok_or(Flaw::Damaged)
     }
 
-    fn decode(mut bytes: &[u8], writer: ValidatorId) -> io::Result<Self> {
+    pub(crate) fn decode(mut bytes: &[u8], writer: ValidatorId) -> io::Result<Self> {
         let (catalogue, first) = <(Arc<Catalogue>, Part)>::deserialize(&mut bytes)?;
         let (epoch, share, mut parts): (EpochNumber, ShareId, Parts) =
             if bytes.is_empty() { (0, writer, Parts::new()) } else { borsh::from_slice(bytes)? };

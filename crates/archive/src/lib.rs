@@ -18,6 +18,7 @@ mod context;
 mod donor;
 mod download;
 mod feeder;
+pub mod fuzz;
 mod gather;
 mod handover;
 mod heir;

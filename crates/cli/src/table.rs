@@ -6,6 +6,7 @@
 mod addresses;
 mod amount;
 mod columns;
+pub mod fuzz;
 mod header;
 mod records;
 mod reference;
@@ -36,6 +37,21 @@ pub(crate) fn read(path: &Path, kind: Kind, currency: Option<Currency>, out: Out
         rows
     });
     rows.and_then(check_receivers).map_err(|error| anyhow!("{}, {error:#}", path.display()))
+}
+
+/// A table that is read as these payments.
+pub(crate) fn write(rows: &[Row]) -> String {
+    let mut table = csv::Writer::from_writer(Vec::new());
+    let write = || -> Result<String> {
+        // With the amount last, no reference can be taken for more of its digits.
+        table.write_record(["address", "reference", "amount"])?;
+        for row in rows {
+            let reference = row.reference.as_ref().map(reference_cell).unwrap_or_default();
+            table.write_record([row.address.to_string(), reference, row.amount.to_string()])?;
+        }
+        Ok(String::from_utf8(table.into_inner()?)?)
+    };
+    write().expect("writing text to memory cannot fail")
 }
 
 /// This takes most of the time, so every core helps.

@@ -31,6 +31,8 @@ pub use config::Config;
 pub use hooks::Hooks;
 pub use key_file::{read_seed, write_seed};
 pub use node::{Node, init, run};
-pub use operator::{Confirmation, awaited_block, confirm, cut_off_blocks, restore_block, wanted_blocks};
+pub use operator::{
+    Confirmation, awaited_block, confirm, cut_off_blocks, fuzz as fuzz_request, restore_block, wanted_blocks,
+};
 pub use runtime::{SecondCopy, wall_clock_ms};
 pub use validator_key::ValidatorKey;

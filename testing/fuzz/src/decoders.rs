@@ -7,8 +7,8 @@ use serde::de::DeserializeOwned;
 use tidewater_api as api;
 use tidewater_chain::testing::TestNumbering;
 use tidewater_chain::{
-    Approval, ApprovalTally, ApprovedProposal, Certificate, Chain, EpochChangeProof, EpochsFileError,
-    Evidence, FinalityProof, Genesis, Proposal, Receipt, Reference, Transfer, Verifier,
+    Approval, ApprovalTally, ApprovedProposal, Certificate, Chain, Currency, EpochChangeProof,
+    EpochsFileError, Evidence, FinalityProof, Genesis, Proposal, Receipt, Reference, Transfer, Verifier,
 };
 use tidewater_client::{Endpoint, WebhookSecret, parse_reference, reference_text};
 use tidewater_node::{Config, ValidatorKey};
@@ -186,4 +186,27 @@ pub fn watchlist(bytes: &[u8]) -> bool {
 /// Anything on a validator's disk.
 pub fn store(bytes: &[u8]) -> bool {
     tidewater_store::fuzz::decode(bytes) > 0
+}
+
+/// The label of an archived volume, or a peer's catalogue or proof.
+pub fn archive(bytes: &[u8]) -> bool {
+    tidewater_archive::fuzz::decode(bytes, &CHAIN)
+}
+
+/// A request at a validator's socket for its operator.
+pub fn operator(bytes: &[u8]) -> bool {
+    tidewater_node::fuzz_request(bytes).map(|block| block.map(|it| it.proof.verify(&*CHAIN))).is_ok()
+}
+
+/// A CSV file of payments, balances or addresses, on a chain with a currency and on one without.
+pub fn table(bytes: &[u8]) -> bool {
+    let Ok(text) = str::from_utf8(bytes) else { return false };
+    let euro = Currency::new("EUR", 2).expect("it is one");
+    [None, Some(euro)].map(|currency| tidewater_cli::table_fuzz::fuzz(text, currency)).contains(&true)
+}
+
+/// A payout's id, or its journal.
+pub fn payout(bytes: &[u8]) -> bool {
+    let folder = tempfile::tempdir().expect("there is room for a folder");
+    tidewater_cli::payout_fuzz::fuzz(bytes, folder.path(), &CHAIN)
 }

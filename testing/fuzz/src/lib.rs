@@ -26,7 +26,7 @@ pub struct Target {
 }
 
 /// Every target.
-pub const TARGETS: [Target; 17] = [
+pub const TARGETS: [Target; 21] = [
     Target { name: "links", run: links::run, seeds: seeds::scripts, test_runs: 500 },
     Target { name: "message", run: decoders::message, seeds: seeds::messages, test_runs: 100_000 },
     Target { name: "validator", run: live::run, seeds: seeds::scripts, test_runs: 200 },
@@ -48,5 +48,14 @@ pub const TARGETS: [Target; 17] = [
     Target { name: "amount", run: decoders::amount, seeds: seeds::amounts, test_runs: 20_000 },
     Target { name: "text", run: decoders::text, seeds: seeds::texts, test_runs: 20_000 },
     Target { name: "store", run: decoders::store, seeds: seeds::store, test_runs: 50_000 },
+    Target { name: "archive", run: decoders::archive, seeds: seeds::archive, test_runs: 2_000 },
+    Target { name: "operator", run: decoders::operator, seeds: seeds::requests, test_runs: 3_000 },
+    Target { name: "table", run: decoders::table, seeds: seeds::tables, test_runs: 10_000 },
+    Target {
+        name: "payout",
+        run: decoders::payout,
+        seeds: tidewater_cli::payout_fuzz::seeds,
+        test_runs: 5_000,
+    },
     Target { name: "signatures", run: signatures::run, seeds: seeds::batches, test_runs: 300 },
 ];

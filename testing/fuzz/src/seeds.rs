@@ -145,6 +145,34 @@ pub(crate) fn store() -> Vec<Vec<u8>> {
     files(folder.path()).into_iter().chain(entries.into_iter().flatten()).collect()
 }
 
+pub(crate) fn archive() -> Vec<Vec<u8>> {
+    tidewater_archive::fuzz::seeds(&receipts().remove(0).block)
+}
+
+pub(crate) fn requests() -> Vec<Vec<u8>> {
+    let Receipt { block, transfer, .. } = receipts().remove(0);
+    let requests = [
+        ("this disk is no copy\n", borsh::to_vec(&())),
+        ("which blocks are wanted\n", borsh::to_vec(&(7u64, true))),
+        ("take this block\n", borsh::to_vec(&(block, vec![transfer]))),
+    ];
+    requests.map(|(line, rest)| [line.as_bytes(), &rest.expect("it is in memory")].concat()).into()
+}
+
+/// `@` stands for an address.
+pub(crate) fn tables() -> Vec<Vec<u8>> {
+    let tables = [
+        "@,500\n@,7,INV-1\n",
+        "# wages, March\r\n@,12.50 EUR,'=1 # Ann\r\n\r\n@,7#two, too\r\n",
+        "Payroll;;\nName;Address;Amount;Reference\n\"Bo, \"\"B\"\"\nInc\";@;2500;'007\nCy;@;1;é\n",
+        "address\tbalance\tcurrency\n@\t3.00 EUR\tEUR\n",
+        "address,amount,reference,outcome\n@,5,123e4567-e89b-12d3-a456-426614174000,unpaid\n",
+        "# name,address\nAnn,@ # main\n",
+        "@\n@\n",
+    ];
+    tables.map(|it| it.replace('@', &Address([1; 32]).to_string()).into_bytes()).into()
+}
+
 fn files(path: &Path) -> Vec<Vec<u8>> {
     let Ok(entries) = fs::read_dir(path) else { return fs::read(path).into_iter().collect() };
     let mut found: Vec<_> = entries.flatten().flat_map(|entry| files(&entry.path())).collect();

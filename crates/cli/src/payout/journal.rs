@@ -17,7 +17,7 @@ use tidewater_chain::{Chain, Hash, Height, Receipt};
 
 use super::plan::{FORMAT, FORMAT_WITHOUT_ID, Order, Plan, encode};
 use crate::files;
-use crate::table::{Row, reference_cell};
+use crate::table::{self, Row};
 
 /// A copy of the rows, for a user whose file has since been sorted, edited or lost.
 pub(super) const ROWS_NAME: &str = "begun-with.csv";
@@ -41,11 +41,11 @@ pub(super) enum State {
 
 /// Every step after the [`Plan`].
 #[derive(BorshSerialize, BorshDeserialize)]
-struct Step {
-    disowned: Height,
-    changes: Vec<(u32, State)>,
+pub(super) struct Step {
+    pub(super) disowned: Height,
+    pub(super) changes: Vec<(u32, State)>,
     #[borsh(deserialize_with = "height_if_any")]
-    searched: Height,
+    pub(super) searched: Height,
 }
 
 /// The steps of release 0.2.0 end before this field.
@@ -147,7 +147,8 @@ impl Journal {
         };
         if journal.steps == 0 {
             let path = folder.join(ROWS_NAME);
-            copy_rows(&path, rows).with_context(|| format!("cannot write {}", path.display()))?;
+            files::replace(&path, table::write(rows).as_bytes())
+                .with_context(|| format!("cannot write {}", path.display()))?;
             journal.write_step(&plan, &[])?;
         }
         Ok(journal)
@@ -298,7 +299,7 @@ impl Journal {
     }
 }
 
-fn checksum(before: Hash, step: u32, body: &[u8]) -> Hash {
+pub(super) fn checksum(before: Hash, step: u32, body: &[u8]) -> Hash {
     Hash::of(&[&before.0, &step.to_le_bytes(), body])
 }
 
@@ -318,17 +319,6 @@ fn read_step<T: BorshDeserialize>(folder: &Path, step: u32, before: Hash) -> Res
             path.display()
         )
     })
-}
-
-fn copy_rows(path: &Path, rows: &[Row]) -> Result<()> {
-    let mut table = csv::Writer::from_writer(Vec::new());
-    // With the amount last, no reference can be taken for more of its digits.
-    table.write_record(["address", "reference", "amount"])?;
-    for row in rows {
-        let reference = row.reference.as_ref().map(reference_cell).unwrap_or_default();
-        table.write_record([row.address.to_string(), reference, row.amount.to_string()])?;
-    }
-    Ok(files::replace(path, &table.into_inner()?)?)
 }
 
 /// What a killed run left at `path` has no step, so nothing refers to it.

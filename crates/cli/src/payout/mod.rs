@@ -2,6 +2,7 @@
 
 mod checks;
 mod command;
+pub mod fuzz;
 mod journal;
 mod notes;
 mod periods;

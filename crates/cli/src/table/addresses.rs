@@ -27,7 +27,7 @@ pub(crate) fn read_addresses(path: &Path, out: Output) -> Result<Vec<Address>> {
 }
 
 /// The addresses, and what the user should know of how they were read.
-fn parse(text: &str) -> Result<(Vec<Address>, Option<String>)> {
+pub(super) fn parse(text: &str) -> Result<(Vec<Address>, Option<String>)> {
     let (delimiter, mut addresses) = (delimiter(text), Vec::new());
     let header =
         find_header(records(text, delimiter))?.unwrap_or(Header { line: 0, cells: StringRecord::new() });
