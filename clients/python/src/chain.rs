@@ -144,6 +144,12 @@ impl SecretKey {
         Ok(Self(AccountKey::from_seed(seed.try_into().map_err(|_| invalid("a seed has 32 bytes"))?)))
     }
 
+    /// The text of a key's file, decoded as the program does it.
+    #[staticmethod]
+    fn text_of(file: &[u8]) -> String {
+        encoding_rs::UTF_8.decode(file).0.into_owned()
+    }
+
     #[staticmethod]
     fn address_of(public_key: &[u8]) -> PyResult<String> {
         let key = public_key.try_into().map_err(|_| invalid("an Ed25519 public key has 32 bytes"))?;

@@ -184,6 +184,9 @@ class Vectors(unittest.TestCase):
             for text in [SEED, f"\ufeff{SEED.upper()}\r\n"]:
                 path.write_text(text)
                 self.assertEqual(Key.from_file(path).address, ADDRESS)
+            for encoding in ["utf-16-le", "utf-16-be"]:
+                path.write_text(f"\ufeff{SEED}\r\n", encoding)
+                self.assertEqual(Key.from_file(path).address, ADDRESS)
             os.chmod(path, 0o644)
             self.assertRaisesRegex(Invalid, "chmod 600", Key.from_file, path)
             path.write_text(SEED[1:])

@@ -54,7 +54,10 @@ class Client:
         return await calls.start(self._connection.expiry())
 
     async def fee(self) -> int:
-        """The most that a transfer which is signed now costs its sender, besides the amount."""
+        """The most that a transfer which is signed now costs its sender, besides the amount.
+
+        It follows from the proven epochs. If the nodes that answer hide a change, it can be higher, but never above `max_fee`.
+        """
         return await calls.start(self._connection.fee())
 
     async def sign(self, signer: Key | Signer, order: Order, *, expires: int | None = None) -> Transfer:

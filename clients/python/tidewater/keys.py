@@ -41,9 +41,9 @@ class Key:
         with open(path, "rb") as file:
             access, content = os.fstat(file.fileno()), file.read(_MAX_FILE_BYTES)
         # No error may quote the content.
-        digits = content.decode("utf-8-sig", errors="replace").strip()
+        digits = SecretKey.text_of(content).strip()
         if not re.fullmatch("[0-9a-fA-F]{64}", digits):
-            raise Invalid(f"{path} is not a key file, which holds 64 hex digits in UTF-8 and nothing else")
+            raise Invalid(f"{path} is not a key file, which holds 64 hex digits and nothing else")
         if not _is_private(access):
             raise Invalid(f"other users can read or change the key file {path}; run `chmod 600 {path}`")
         return cls(bytes.fromhex(digits))

@@ -23,7 +23,7 @@ pub(crate) const ACCOUNTS_FILE: &str = "accounts.bin";
 /// Everyone who starts from the same inputs gets the same chain id, so compare it with the others before launch.
 #[derive(clap::Args)]
 #[command(
-    after_help = "Example:\n  tidewater genesis --name harbour --balances balances.csv ana.json=60 bo.json=40"
+    after_help = "Example:\n  tidewater genesis --name harbour --balances balances.csv ana.json=15 bo.json=17 cy.json=17 ..."
 )]
 pub(crate) struct Assemble {
     /// Each validator's entry file and its stake

@@ -24,7 +24,7 @@ const LIFETIME: Duration = Duration::from_secs(7 * 86_400);
 /// moved to the latest.
 #[derive(clap::Args)]
 #[command(after_help = "Examples:
-  tidewater propose --admit di.json=25 > proposal.json
+  tidewater propose --admit di.json=15 > proposal.json
   tidewater propose --remove cy --stake bo=30 > proposal.json
   tidewater propose --replace ana=ana-new.json > proposal.json")]
 pub(crate) struct Propose {

@@ -84,7 +84,7 @@ fn check_one_round_forms(case: &Case) {
     }
 }
 
-/// Validators count first-round votes for sixteen slots, so a certificate that they announce is one they hold.
+/// Validators count first-round votes for 64 slots, so a certificate that they announce is one they hold.
 fn check_one_round_is_kept(case: &Case) {
     let Case { record, timeline, findings, .. } = case;
     let mut announced: BTreeMap<(usize, BlockId), u64> = BTreeMap::new();
