@@ -12,7 +12,7 @@ use anyhow::{Context, Result, bail, ensure};
 use serde::Serialize;
 use tidewater_api::{Position, WatchPage, Watchlist};
 use tidewater_chain::{Address, Hash, Payment, Receipt, TransferId};
-use tidewater_client::{Client, Error, Fault, Webhook, reference_text};
+use tidewater_client::{Client, Error, Fault, Webhook, WebhookError, reference_text};
 use tokio::sync::watch;
 
 use self::cursor::Cursor;
@@ -22,6 +22,7 @@ use crate::{dates, files, table};
 
 const LEAST_RETRY_PAUSE: Duration = Duration::from_millis(250);
 const MOST_RETRY_PAUSE: Duration = Duration::from_secs(30);
+const TOO_LARGE: WebhookError = WebhookError::Refused(413);
 /// A failure that lasts is told of again after this long.
 const REMINDER: Duration = Duration::from_secs(30);
 
@@ -176,28 +177,39 @@ impl Courier {
     }
 
     async fn deliver(&self, page: &WatchPage, delivered: &watch::Sender<Position>) -> Result<()> {
-        let mut notices = page.receipts().map(|receipt| self.notice(receipt));
+        let (mut notices, mut waiting) = (page.receipts().map(|receipt| self.notice(receipt)), Vec::new());
+        let mut most = self.batch;
         loop {
-            let batch = Vec::from_iter(notices.by_ref().take(self.batch));
+            waiting.extend(notices.by_ref().take(most.saturating_sub(waiting.len())));
+            let batch = &waiting[..most.min(waiting.len())];
             let Some(&Notice { position, .. }) = batch.last() else { return Ok(()) };
             match &self.webhook {
-                Some(webhook) => self.post(webhook, &batch).await?,
-                None => self.print(&batch)?,
+                Some(webhook) if !self.post(webhook, batch).await? => {
+                    most = batch.len() / 2;
+                    continue;
+                }
+                Some(_) => {}
+                None => self.print(batch)?,
             }
+            waiting.drain(..batch.len());
             delivered.send_replace(Position { index: position.index + 1, ..position });
         }
     }
 
-    async fn post(&self, webhook: &Webhook, payments: &[Notice]) -> Result<()> {
+    /// Says no if the webhook finds these too many for one message.
+    async fn post(&self, webhook: &Webhook, payments: &[Notice]) -> Result<bool> {
         let body = serde_json::to_vec(&Message { payments })?;
         let (id, mut pause) = (Hash::of(&[&body]).to_string(), LEAST_RETRY_PAUSE);
         while let Err(error) = webhook.post(&id, body.clone().into()).await {
+            if error == TOO_LARGE && payments.len() > 1 {
+                return Ok(false);
+            }
             self.out
                 .waiting(&format!("Posting position {} again in {pause:?}: {error}", payments[0].position));
             tokio::time::sleep(pause).await;
             pause = (2 * pause).min(MOST_RETRY_PAUSE);
         }
-        Ok(())
+        Ok(true)
     }
 
     /// A reader that has gone is an error here, or the cursor would pass payments that nobody has seen.

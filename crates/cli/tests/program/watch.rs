@@ -99,3 +99,44 @@ async fn a_webhook_gets_every_payment_in_order_across_kills_and_a_statement_find
     assert!(!since.is_empty() && [before, since].concat() == all);
     assert!(statement("--since 9999-01-01").is_empty());
 }
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_message_that_is_too_large_for_the_webhook_comes_in_parts() {
+    let (folder, port) = (Folder::new(), free_ports(2));
+    let (_devnet, _) = folder.devnet(1, port);
+    folder.ok("keygen account shop.key");
+    let shop = folder.ok("address shop.key");
+    folder.write("shops.csv", &shop);
+    folder.write("secret", SECRET);
+    folder.write("lines.csv", format!("{shop},1000\n").repeat(PAYMENTS));
+    folder.ok(&folder.with_id(&format!("pay lines.csv --key alice.key --journal j --api 127.0.0.1:{port}")));
+
+    let taken = Arc::new(Mutex::new(Vec::new()));
+    let ours = taken.clone();
+    let hook = async move |body: Bytes| {
+        let message = serde_json::from_slice::<Value>(&body).unwrap();
+        ours.lock().extend(message["payments"].as_array().unwrap().iter().map(|it| it["id"].clone()));
+    };
+    let server = axum::Router::new()
+        .route("/", axum::routing::post(hook))
+        .layer(axum::extract::DefaultBodyLimit::max(10_000));
+    let listener = tokio::net::TcpListener::bind("127.0.0.1:0").await.unwrap();
+    let options =
+        format!("--api 127.0.0.1:{} --webhook http://{}/", port + 1, listener.local_addr().unwrap());
+    tokio::spawn(axum::serve(listener, server).into_future());
+    let mut watch =
+        folder.spawn(&format!("watch shops.csv --from 1 --cursor c --secret secret {options}"), "watch.log");
+    eventually("all arrive", || {
+        assert!(
+            watch.0.try_wait().unwrap().is_none() && !folder.read("watch.log").contains("HTTP 413"),
+            "{}",
+            folder.read("watch.log")
+        );
+        taken.lock().len() >= PAYMENTS
+    });
+    let statement = folder.ok(&format!("statement {shop} --api 127.0.0.1:{} --csv", port + 1));
+    assert_eq!(
+        *taken.lock(),
+        Vec::from_iter(statement.lines().skip(1).map(|row| row.split(',').nth(3).unwrap()))
+    );
+}
