@@ -10,4 +10,6 @@
 
 **The test.** `a_devnet_starts_after_its_first_start_was_cut_short`, `a_devnet_carries_on_though_bob_…` and `a_devnet_carries_on_after_most_…` fail without it.
 
-**The cost.** None. In (c) the follower still does not serve, which stays open.
+**The cost.** None.
+
+**Later.** In (c) the follower still did not serve. A start now gives it only the validators that remain, by the epochs in their folders, and the third test fails without that. A follower's sources are fixed while it runs, so a devnet that has lost most of them must be started again.

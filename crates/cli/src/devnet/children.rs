@@ -18,7 +18,7 @@ use super::folder::Folder;
 const GRACE: Duration = Duration::from_secs(5);
 const LOG_LINES_SHOWN: usize = 5;
 /// How many validators the follower follows.
-const SOURCES: u16 = 7;
+const SOURCES: usize = 7;
 
 /// One of the devnet's processes.
 #[derive(Clone, Copy)]
@@ -37,8 +37,8 @@ impl std::fmt::Display for Node {
 }
 
 impl Node {
-    /// The arguments that start it.
-    pub(super) fn arguments(self, folder: &Folder, validators: u16) -> Vec<OsString> {
+    /// The arguments that start it. The `members` are the validators that have not been removed.
+    pub(super) fn arguments(self, folder: &Folder, members: &[u16]) -> Vec<OsString> {
         let text = |address: SocketAddr| address.to_string();
         match self {
             Self::Validator(validator) => {
@@ -46,7 +46,8 @@ impl Node {
                 vec!["run".into(), "--config".into(), config.into(), "--api".into(), api.into()]
             }
             Self::Follower(api) => {
-                let sources: Vec<_> = (0..validators.min(SOURCES)).map(|k| text(folder.address(k))).collect();
+                let sources: Vec<_> =
+                    members.iter().take(SOURCES).map(|&k| text(folder.address(k))).collect();
                 let options: [(&str, OsString); 4] = [
                     ("--genesis", folder.genesis().into()),
                     ("--data-dir", folder.path.join("follower").into()),
@@ -74,13 +75,15 @@ impl Children {
     pub(super) fn start(
         folder: &Folder,
         count: u16,
+        members: &[u16],
         follower: SocketAddr,
         retain_blocks: Option<u64>,
     ) -> Result<Self> {
         let start = |node| {
             Ok((
                 node,
-                spawn(folder, node, count, retain_blocks).with_context(|| format!("cannot start {node}"))?,
+                spawn(folder, node, members, retain_blocks)
+                    .with_context(|| format!("cannot start {node}"))?,
             ))
         };
         (0..count)
@@ -117,10 +120,10 @@ impl Children {
     }
 }
 
-fn spawn(folder: &Folder, node: Node, validators: u16, retain_blocks: Option<u64>) -> std::io::Result<Child> {
+fn spawn(folder: &Folder, node: Node, members: &[u16], retain_blocks: Option<u64>) -> std::io::Result<Child> {
     let retain_blocks = retain_blocks.filter(|_| matches!(node, Node::Validator(_)));
     Command::new(std::env::current_exe()?)
-        .args(node.arguments(folder, validators))
+        .args(node.arguments(folder, members))
         .args(["--parent", &std::process::id().to_string()])
         .args(retain_blocks.map(|blocks| format!("--retain-blocks={blocks}")))
         .stdin(Stdio::null())

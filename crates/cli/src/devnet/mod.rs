@@ -71,15 +71,26 @@ impl Devnet {
         }
         let count = chain.genesis_committee().size() as u16;
         let follower = folder.follower_address(count)?;
-        let mut children = Children::start(&folder, count, follower, self.retain_blocks)?;
+        let members = members(&folder, &chain, count)?;
+        let mut children = Children::start(&folder, count, &members, follower, self.retain_blocks)?;
         confirm_disks(&folder, count)?;
         let outcome = tokio::select! {
             () = interrupted => Ok(()),
-            failure = serve(out, &folder, chain, follower, &mut children) => failure,
+            failure = serve(out, &folder, chain, &members, follower, &mut children) => failure,
         };
         children.stop().await;
         outcome
     }
+}
+
+/// Those of its validators that no proposal has removed, or all if none is left.
+fn members(folder: &Folder, chain: &Chain, count: u16) -> Result<Vec<u16>> {
+    for validator in 0..count {
+        // If its folder is damaged, the validator will say so.
+        let _ = tidewater_store::read_epochs(&Config::load(folder.config(validator))?.data_dir, chain);
+    }
+    let members = Vec::from_iter((0..count).filter(|&it| chain.latest_epoch().committee.contains(it)));
+    Ok(if members.is_empty() { Vec::from_iter(0..count) } else { members })
 }
 
 /// Returns only with an error. A validator that dies is fatal during the start; later it is an experiment.
@@ -87,6 +98,7 @@ async fn serve(
     out: Output,
     folder: &Folder,
     chain: Chain,
+    members: &[u16],
     follower: SocketAddr,
     children: &mut Children,
 ) -> Result<()> {
@@ -110,7 +122,7 @@ async fn serve(
         let word = |(place, it): (usize, OsString)| {
             if place % 2 == 1 { it.display().to_string() } else { quote(it.as_ref()) }
         };
-        let arguments: Vec<_> = node.arguments(folder, count).into_iter().enumerate().map(word).collect();
+        let arguments: Vec<_> = node.arguments(folder, members).into_iter().enumerate().map(word).collect();
         note(&obituary(folder, node, status));
         note(&format!("To start it again: {} {}", program(), arguments.join(" ")));
     }
