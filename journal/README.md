@@ -498,6 +498,7 @@ The first 47 are numbered by their harm, worst first. Those that are still open 
 - [307. A devnet could not always start again](bugs/bug-307-devnet-cannot-start-again.md)
 - [308. The clients differed in small ways](bugs/bug-308-clients-differ.md)
 - [309. A validator that started on a full disk could not be confirmed](bugs/bug-309-no-socket-after-a-full-disk.md)
+- [310. The documents contradicted each other in 20 places](bugs/bug-310-documents-disagree.md)
 - [320. A follower ended when it mended a block of over 26,214 transfers](bugs/bug-320-mending-a-large-block.md)
 - [321. A burst of full blocks stopped a follower on a thin line](bugs/bug-321-burst-on-a-thin-line.md)
 - [322. `follow --from-snapshot` never started on a thin line](bugs/bug-322-snapshot-on-a-thin-line.md)
@@ -514,3 +515,4 @@ The first 47 are numbered by their harm, worst first. Those that are still open 
 - [333. A validator took over a follower's data folder](bugs/bug-333-validator-takes-followers-folder.md)
 - [334. `balance --min-height 0` fails at a node that restarted in a stall](bugs/bug-334-old-balance-after-a-restart.md)
 - [335. A leaver's index is given away while it hands over](bugs/bug-335-leaver-loses-its-index.md)
+- [336. A message that was too large for the webhook was posted for ever](bugs/bug-336-webhook-too-large.md)

@@ -159,6 +159,7 @@ class Proxy(unittest.TestCase):
                 self.assertEqual(wire.recv(12), b"HTTP/1.1 408")
             # The proxy reads its clock only as it wakes.
             self.assertGreater(time.monotonic() - began, 9)
+            self.assertLess(time.monotonic() - began, 30)
 
     def test_a_stream_answers_each_line_before_the_next_is_sent(self):
         connection = self.connect()
@@ -197,17 +198,22 @@ class Proxy(unittest.TestCase):
         for path in ["/metrics", "/metrics?", "//metrics", "/%6detrics", "/./metrics", "https://127.0.0.1/metrics"]:
             self.assertIn(ask(self.connect(), path).status, (403, 404), path)
 
-    def test_known_issue_an_event_source_outlasts_a_restart_of_the_node(self):
-        """It asks again only after a 200. The failure is expected."""
+    def test_an_event_source_outlasts_a_restart_of_the_node(self):
+        """It asks again only after a 200 with its own type. A blank line would clear its place."""
         stopped = self.enterContext(socket.socket())
         stopped.bind(("127.0.0.1", 0))
-        with haproxy("orphan", {validator.removeprefix("http://"): f"127.0.0.1:{stopped.getsockname()[1]}"}) as orphan:
-            connection = http.client.HTTPSConnection("127.0.0.1", orphan, context=trust, timeout=300)
-            self.addCleanup(connection.close)
-            connection.request("GET", f"/v1/watchlists/{'00' * 32}/stream", headers={"accept": "text/event-stream"})
-            status = connection.getresponse().status
-        with self.assertRaisesRegex(AssertionError, "503 != 200"):
-            self.assertEqual(status, 200)
+        down = {validator.removeprefix("http://"): f"127.0.0.1:{stopped.getsockname()[1]}"}
+        for changes, refusal in [(down, 503), ({"sc0_http_req_rate gt 2000": "sc0_http_req_rate gt 0"}, 429)]:
+            with haproxy("orphan", changes) as orphan:
+                for kind, status in [("text/event-stream", 200), ("application/x-ndjson", refusal)]:
+                    connection = http.client.HTTPSConnection("127.0.0.1", orphan, context=trust, timeout=300)
+                    self.addCleanup(connection.close)
+                    connection.request("GET", f"/v1/watchlists/{'00' * 32}/transfers/stream?from=1", headers={"accept": kind})
+                    answer = connection.getresponse()
+                    self.assertEqual(answer.status, status)
+                    if status == 200:
+                        self.assertEqual([answer.getheader(it) for it in ("content-type", "access-control-allow-origin")], [kind, "*"])
+                        self.assertNotRegex(answer.read().decode(), r"(?m)^(data|id|\r?\n)")
 
     def test_an_address_has_only_so_many_connections(self):
         held = [self.connect() for _ in range(CONNECTIONS)]

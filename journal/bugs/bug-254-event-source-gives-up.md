@@ -13,3 +13,5 @@
 **The cost.** Such a client sees the reason only as a comment.
 
 **The blank line.** A model that tested the fix, and wrote none of it, recalled that by the standard, a blank line on a new stream clears the reader's last id. The answer now has none, which `a_passing_refusal_has_no_blank_line_that_would_clear_the_readers_place` holds. No browser was tried.
+
+**The proxy.** The shipped proxy now turns its own 429, 502, 503 and 504 into a 200 for such a request. The body stays, and has no line that is an event. `test_an_event_source_outlasts_a_restart_of_the_node` fails without that.

@@ -489,7 +489,7 @@ fn a_paused_run_calls_no_line_unpaid_on_which_a_copy_has_spent_the_funds() {
 
 #[test]
 fn a_restored_journal_calls_no_line_unpaid_that_may_still_be_paid() {
-    eventually("a run lacks funds while the lost transfer lives, and later calls the line unpaid", || {
+    eventually("a run lacks funds while the lost transfer lives", || {
         let rent = Rent::new();
         let (folder, command) = (&rent.chain.folder, rent.command("j", &rent.api));
         let lost: Transfer = serde_json::from_str(&rent.sign()).unwrap();
@@ -502,7 +502,8 @@ fn a_restored_journal_calls_no_line_unpaid_that_may_still_be_paid() {
         let was_alive = rent.height() < lost.payment.expires;
         assert_eq!(run.0.wait().unwrap().code(), Some(3), "{}", folder.read("log"));
         assert!(rent.height() >= lost.payment.expires);
-        was_alive && folder.read("log").contains("0 undecided and 1 unpaid")
+        assert!(folder.read("log").contains("0 undecided and 1 unpaid"), "{}", folder.read("log"));
+        was_alive
     });
 }
 
