@@ -34,9 +34,9 @@ pub trait Outlet {
     fn announce(&mut self, block: Arc<Block>, proof: Arc<FinalityProof>) -> Result<()>;
 }
 
-/// How many of so many sources must answer a barrier. One of them is honest, if fewer than half lie.
+/// How many of so many sources must answer a barrier. One of them is honest, unless more than half lie.
 pub(crate) fn sources_needed(sources: usize) -> usize {
-    sources.div_ceil(2)
+    sources / 2 + 1
 }
 
 /// A follower's ledger, and its clients' pending transfers.

@@ -190,7 +190,7 @@ impl World<'_> {
             follower.replica.as_ref().filter(|replica| replica.ledger().tip().height >= closing.height);
         let Some(replica) = replica else { return Ok((sound > 0).then_some("it does not catch up")) };
         if !replica.is_serving() {
-            return Ok((2 * sound >= sources.len()).then_some("it does not serve"));
+            return Ok((2 * sound > sources.len()).then_some("it does not serve"));
         }
         // Each source may hold a transfer up for four blocks.
         let window = self.cluster.chain.replay_window();

@@ -1,10 +1,8 @@
 //! Finds out whether we have the latest block, by passing read barriers on to the sources.
 //!
 //! A barrier is not signed. One that is too high never counts, for a source's answer counts only once we have reached it.
-//! One that is too low cannot be told from a true one, so half of the sources must count. Exactly half may all lie, so a client's
-//! barrier then gives one more source a moment.
+//! One that is too low cannot be told from a true one, so more than half of the sources must count.
 
-use std::pin::pin;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
@@ -68,20 +66,11 @@ async fn round(sources: &Sources, hops: u8) -> Height {
         (id, pass(sources, &sources.all[id], hops).await)
     };
     let mut open = FuturesUnordered::from_iter((0..sources.all.len()).map(|id| attempt(id, None)));
-    let mut awaited = Vec::from_iter(sources.all.iter().map(Source::counts));
-    let (mut passed, mut grace) = (0, pin!(OptionFuture::from(None)));
-    let needed = sources_needed(sources.all.len());
-    while passed < needed || (2 * passed == sources.all.len() && awaited.contains(&true)) {
-        let (id, outcome) = tokio::select! {
-            answer = open.select_next_some() => answer,
-            Some(()) = &mut grace => break,
-        };
-        awaited[id] = false;
-        if outcome.is_ok() {
-            passed += 1;
-            grace.set((passed == needed).then(|| sleep(sources.timing.patience)).into());
-        } else {
-            open.push(attempt(id, Some(RECONNECT_INTERVAL)));
+    let mut passed = 0;
+    while passed < sources_needed(sources.all.len()) {
+        match open.select_next_some().await {
+            (_, Ok(_)) => passed += 1,
+            (id, Err(_)) => open.push(attempt(id, Some(RECONNECT_INTERVAL))),
         }
     }
     sources.stored(proven).await

@@ -116,11 +116,6 @@ impl Source {
         }
     }
 
-    /// Whether it is heard, and has lately passed a barrier.
-    pub(super) fn counts(&self) -> bool {
-        self.height().is_some() && self.record.lock().barrier_age().is_some()
-    }
-
     /// Waits until it is heard.
     pub(super) async fn in_contact(&self) {
         let _ = self.contact.subscribe().wait_for(|contact| matches!(contact, Contact::At { .. })).await;

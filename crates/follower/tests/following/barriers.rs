@@ -35,7 +35,7 @@ async fn a_minority_of_sources_can_neither_lower_a_barrier_nor_hold_it_up() {
 
 /// Slots are so long that the follower's patience outlasts any request.
 #[tokio::test]
-async fn half_of_the_sources_cannot_lower_a_barrier_while_another_answers_and_are_enough_once_it_refuses() {
+async fn half_of_the_sources_cannot_lower_a_barrier_while_another_answers_or_once_it_refuses() {
     let test = TestChain::new(&[1; 5]);
     let mut genesis = test.chain.genesis().clone();
     genesis.parameters.slot_ms = 20_000;
@@ -48,7 +48,7 @@ async fn half_of_the_sources_cannot_lower_a_barrier_while_another_answers_and_ar
     stage.grow(1);
     assert_eq!(first_answer(&stage, "").await, 4);
     stage.world.sources_are_behind.store(true, SeqCst);
-    assert_eq!(ask(&stage, "?wait_ms=10000").await, Ok(Barrier { height: 4 }));
+    assert_eq!(refusal(ask(&stage, "?wait_ms=3000").await), Some(Code::CatchingUp));
 }
 
 #[tokio::test]
@@ -88,14 +88,10 @@ async fn a_source_that_always_trails_counts_again_after_a_lost_connection() {
 }
 
 #[tokio::test]
-#[should_panic(expected = "it passes a barrier on a liar's word")]
 async fn half_of_the_sources_cannot_lower_a_barrier_while_the_rest_are_cut_off() {
     let mut stage = Stage::new(3);
     stage.follow(&[Conduct::Stale(3), Conduct::CutOff(3)]).await;
     stage.status_when("it serves", |it| it.serving && it.height == 3).await;
     stage.grow(10);
-    for _ in 0..6 {
-        let answer = ask(&stage, "?wait_ms=10000").await;
-        assert_ne!(answer, Ok(Barrier { height: 3 }), "it passes a barrier on a liar's word");
-    }
+    assert_eq!(refusal(ask(&stage, "").await), Some(Code::CatchingUp));
 }

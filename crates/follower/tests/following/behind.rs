@@ -44,7 +44,7 @@ async fn far_behind_it_gives_what_it_holds_and_nothing_that_may_be_out_of_date()
 #[tokio::test]
 async fn a_liar_cannot_make_it_think_that_it_is_behind() {
     let mut stage = Stage::new(4);
-    stage.follow(&[Conduct::Inventing, Conduct::Honest]).await;
+    stage.follow(&[Conduct::Inventing, Conduct::Honest, Conduct::Honest]).await;
     stage.caught_up().await;
     assert!(stage.status_when("it has been lied to twice", |it| it.sources[0].lies > 1).await.serving);
 }
@@ -105,6 +105,13 @@ async fn nor_while_they_lack_blocks_that_they_know_of() {
 }
 
 #[tokio::test]
+async fn an_empty_disk_does_not_serve_on_the_word_of_half_of_its_sources() {
+    let mut stage = Stage::new(40);
+    stage.follow(&[Conduct::Stale(3), Conduct::CutOff(3)]).await;
+    assert!(!serves_at(&stage, 3).await, "it serves an old chain");
+}
+
+#[tokio::test]
 async fn nor_does_an_old_disk() {
     let mut stage = Stage::new(3);
     stage.follow(&[Conduct::Honest]).await;
@@ -117,7 +124,7 @@ async fn nor_does_an_old_disk() {
 #[tokio::test]
 async fn what_a_stalled_source_proves_counts_against_a_liars_old_height() {
     let mut stage = Stage::new(40);
-    stage.follow(&[Conduct::Stale(3), Conduct::Stalled]).await;
+    stage.follow(&[Conduct::Stale(3), Conduct::Stale(3), Conduct::Stalled]).await;
     assert_eq!(stage.status_when("it serves", |it| it.serving).await.height, 40);
 }
 
@@ -209,7 +216,7 @@ async fn followers_that_name_each_other_do_not_vouch_for_each_other_for_ever() {
     let (mut first, mut second) = (Stage::new(3), Stage::new(0));
     // The first must name the second before that has a port.
     let door = TcpListener::bind("127.0.0.1:0").await.unwrap();
-    let mut config = first.config(&[Conduct::Honest]).await;
+    let mut config = first.config(&[Conduct::Honest; 2]).await;
     config.sources.push(door.local_addr().unwrap().to_string().parse().unwrap());
     first.follower = Some(Follower::start(config).unwrap());
     let config = Config { sources: vec![first.endpoint()], ..second.config(&[]).await };

@@ -96,7 +96,7 @@ impl FollowerOracle<'_> {
             );
             let behind = vouched.iter().filter(|&&vouched| vouched <= height).count();
             require!(
-                2 * behind >= vouched.len(),
+                2 * behind > vouched.len(),
                 "follower",
                 "it serves at {height}, and its sources have {vouched:?}"
             );

@@ -120,7 +120,7 @@ async fn a_dead_source_holds_a_follower_of_old_blocks_up_only_once() {
     admit(&stage, 7);
     let began = std::time::Instant::now();
     stage.follow(&[Conduct::Honest, Conduct::Dead]).await;
-    stage.caught_up().await;
+    stage.status_when("it has the chain", |it| it.height == stage.world.height()).await;
     assert!(
         began.elapsed() < Timing::of(&stage.world.test.chain).objection_wait() * 30,
         "each run has waited for it"
