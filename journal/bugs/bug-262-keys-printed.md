@@ -13,3 +13,5 @@
 **The cost.** A file whose whole name looks like a key is not named in errors. A key that is given as a transfer's id or a trusted hash cannot be told from one, and may be shown as such.
 
 **Attacked.** Another model had a webhook's secret printed, with `whsec_` or of 24 bytes, and parts of a URL after a comma or with letters that JSON escapes. The tests have those now. A long path with many capitals and no dot is hidden too.
+
+**In Python too.** A model that tested the clients, and wrote none of them, gave a key as the path of `Key.from_file`, and among the addresses of `watch`. Both errors quoted it. The first now hides such a path, and the second names the address by its index. `test_no_error_shows_a_key_…` fails without that.

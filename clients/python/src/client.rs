@@ -104,9 +104,12 @@ impl Connection {
     fn watch(&self, py: Python<'_>, addresses: Vec<String>, start: &str) -> PyResult<Pages> {
         let start: Position =
             start.parse().map_err(|_| invalid("a watch starts at a height, or at the `next` of a page"))?;
-        let parse = |text: &String| text.parse().map_err(|error| invalid(format!("{text:?}: {error}")));
+        // What is no address may be a key, so it is not quoted.
+        let parse = |(index, text): (usize, &String)| {
+            text.parse().map_err(|error| invalid(format!("addresses[{index}]: {error}")))
+        };
         let list = py.detach(|| {
-            Watchlist::new(addresses.iter().map(parse).collect::<PyResult<_>>()?).map_err(invalid)
+            Watchlist::new(addresses.iter().enumerate().map(parse).collect::<PyResult<_>>()?).map_err(invalid)
         })?;
         let watch = self.0.watch(Arc::new(list), start);
         Ok(Pages { watch: Arc::new(Mutex::new(watch)), chain_id: self.0.chain().id() })

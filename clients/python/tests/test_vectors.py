@@ -5,6 +5,7 @@ import json
 import os
 import pickle
 import tempfile
+import traceback
 import unittest
 from pathlib import Path
 
@@ -177,6 +178,14 @@ class Vectors(unittest.TestCase):
         client = Client(self.chain, "127.0.0.1:1")
         for addresses, start in [([], 1), (["tide1"], 1), (ADDRESS, "yesterday")]:
             self.assertRaises(Invalid, client.watch, addresses, start)
+
+    def test_no_error_shows_a_key_that_is_given_as_a_path_or_an_address(self):
+        client = Client(Chain(GENESIS), "http://127.0.0.1:1")
+        for call, kind in [(lambda: Key.from_file(SEED), FileNotFoundError), (lambda: client.watch([ADDRESS, SEED], 1), Invalid)]:
+            with self.assertRaises(kind) as caught:
+                call()
+            self.assertNotIn(SEED[:24], repr(caught.exception) + "".join(traceback.format_exception(caught.exception)))
+        self.assertRaisesRegex(FileNotFoundError, "no.key", Key.from_file, "no.key")
 
     def test_a_key_file_is_read_as_editors_save_it_and_only_if_private(self):
         with tempfile.NamedTemporaryFile() as file:

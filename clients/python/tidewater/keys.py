@@ -38,8 +38,13 @@ class Key:
     @classmethod
     def from_file(cls, path: str | os.PathLike[str]) -> Self:
         """Reads a file of `tidewater keygen account`. Like that program, it refuses one that other users can read."""
-        with open(path, "rb") as file:
-            access, content = os.fstat(file.fileno()), file.read(_MAX_FILE_BYTES)
+        try:
+            with open(path, "rb") as file:
+                access, content = os.fstat(file.fileno()), file.read(_MAX_FILE_BYTES)
+        except OSError as error:
+            if re.search("[0-9a-fA-F]{24}", str(path)):
+                error.filename = "[hidden as a possible secret]"
+            raise
         # No error may quote the content.
         digits = SecretKey.text_of(content).strip()
         if not re.fullmatch("[0-9a-fA-F]{64}", digits):

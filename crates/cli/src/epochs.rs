@@ -37,6 +37,9 @@ impl FetchEpochs {
         client.sync_epochs().await?;
         // A chain that stands still has its epochs all the same.
         let (height, chain) = (client.height().await.ok(), client.chain());
+        if let Some(rival) = epochs.rival() {
+            return Err(tidewater_chain::EpochError::Rival(rival.change.epoch).into());
+        }
 
         save(&epochs, &path, &trust.file(&genesis))?;
 

@@ -26,7 +26,8 @@ impl Client {
             count if self.roster.is_majority(count) => Some(Duration::ZERO),
             count => (count > 0).then_some(self.objection_wait()),
         };
-        self.roster.survey(&self.timing, question, wait).await.map(drop).map_err(Error::Unanswered)
+        let answers = self.roster.survey(&self.timing, question, wait).await;
+        self.check_no_rival().and(answers.map(drop).map_err(Error::Unanswered))
     }
 
     /// One that is busy counts as slow.

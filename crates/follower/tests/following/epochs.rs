@@ -258,6 +258,7 @@ async fn the_quicker_of_two_rivals_gives_no_height_and_no_balance() {
     admit(&chains.1, 8);
     assert_eq!(fault(patient_client(&chains).await.height().await), Fault::Rival(1));
     assert_eq!(fault(patient_client(&chains).await.proven_balance(&shop()).await), Fault::Rival(1));
+    assert_eq!(fault(patient_client(&chains).await.sync_epochs().await), Fault::Rival(1));
 }
 
 #[tokio::test]
