@@ -16,3 +16,5 @@
 `a_block_that_is_damaged_in_another_place_in_each_log_is_pieced_together` is expected to fail.
 
 **Found later,** by a model that tested this fix and wrote none of it. `restore` brought only what a log remembered as final, so never the last block. It now feeds any validator that has not caught up. Test: `the_last_final_block_is_restored_…`.
+
+**That hid a dead source,** as another such model found. A source's failure ends that feeding, and was thrown away, so the operator was told to wait for a validator that could not catch up. The failure is now named. Test: `restore_names_a_dead_source_…`.

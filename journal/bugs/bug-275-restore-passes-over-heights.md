@@ -13,3 +13,6 @@
 **What it cost.** A range that reaches past the chain's end now gives status 1, after all that could come has come.
 
 **Found later,** by a model that tested this fix and wrote none of it. `restore` left a volume at its first failure. It now takes four in a row, and with `--heights` tries every block. Test: `restore_goes_on_past_a_block_that_its_source_lacks`.
+
+**The fix broke `--heights 1-TIP`,** which the promise check's scenario `restore` found. It gave status 1 for the latest blocks, whose volume had not ended. We had taken "not archived" for "left out", and had not played that scenario.
+Those blocks are now brought too, and take the place of a damaged copy in the log. Only a block that does not come fails the run. Test: `restore_takes_the_heights_of_a_volume_that_has_not_ended`.

@@ -61,9 +61,18 @@ impl Restore {
         let (mut next, last) = self.heights.clone().unwrap_or(1..=Height::MAX).into_inner();
         let spinner = spinner("Restoring blocks");
         let (mut restored, mut missed, mut first_failure) = (0, 0, None);
-        let rejoined = restore_chain(&client, &data_dir, out).await?;
+        // One that has not caught up may be waiting for the very block that a dead source cannot give.
+        if awaited_block(&data_dir)?.is_some() {
+            self.require_a_source(&client).await?;
+        }
+        let (rejoined, source_end) = restore_chain(&client, &data_dir, out).await?;
+        let with_source_end = |error: anyhow::Error| match &source_end {
+            Some(failure) => anyhow!("{error:#}. Its next block has not come from the sources: {failure:#}"),
+            None => error,
+        };
         while next <= last
-            && let Some(volume) = wanted_blocks(&data_dir, next, self.heights.is_some())?
+            && let Some(volume) =
+                wanted_blocks(&data_dir, next, self.heights.is_some()).map_err(with_source_end)?
         {
             next = volume.end() + 1;
             let blocks = next - volume.start();
@@ -89,11 +98,15 @@ impl Restore {
         if rejoined.contains(&next) {
             next = rejoined.end;
         }
+        // No volume has ended around these yet. They are brought all the same, for the log's copies may be damaged.
+        if self.heights.is_some() {
+            let (brought, failure) = restore_blocks(&client, &data_dir, next..=last, 1, out).await?;
+            (restored, next, first_failure) = (restored + brought, next + brought, failure);
+        }
         let (archived, restored) = (restored, restored + (rejoined.end - rejoined.start));
-        ensure!(
-            self.heights.is_none() || next > last,
-            "{restored} blocks are restored, but not those from height {next} on, for the validator has not archived them yet"
-        );
+        if let Some(failure) = first_failure {
+            bail!("{restored} blocks are restored, but not those from height {next} on: {failure:#}");
+        }
         let words = match (archived, restored) {
             (_, 0) => {
                 "This validator needs no block. If another's status asks for blocks, run this on that one."
@@ -124,17 +137,20 @@ impl Restore {
     }
 }
 
-/// Brings the blocks that damage has cut off from the validator's chain, and gives their heights.
-async fn restore_chain(client: &Client, data_dir: &Path, out: Output) -> Result<Range<Height>> {
+/// The heights that have come, and why the sources did not give the next, if the validator awaited it.
+type Brought = (Range<Height>, Option<anyhow::Error>);
+
+/// Brings the blocks that damage has cut off from the validator's chain.
+async fn restore_chain(client: &Client, data_dir: &Path, out: Output) -> Result<Brought> {
     let (mut heights, mut failure) = (0..0, None);
     if let Some(cut_off) = cut_off_blocks(data_dir)? {
         heights = *cut_off.start()..cut_off.end() + 1;
         (_, failure) = restore_blocks(client, data_dir, cut_off, 1, out).await?;
     }
-    let awaited = restore_awaited(client, data_dir, out).await?;
+    let (awaited, source_end) = restore_awaited(client, data_dir, out).await?;
     heights = if heights.is_empty() { awaited } else { heights.start..heights.end.max(awaited.end) };
     if heights.is_empty() {
-        return Ok(heights);
+        return Ok((heights, source_end));
     }
     // Its own log may have the last few, if the source lacks them. And only once it has caught up does it know what else it lacks.
     let end = Instant::now() + PATIENCE;
@@ -147,20 +163,21 @@ async fn restore_chain(client: &Client, data_dir: &Path, out: Output) -> Result<
         let cause = failure.unwrap_or_else(|| anyhow!("run this again"));
         return Err(cause.context(format!("the validator's chain still ends before height {}", left.start())));
     }
-    Ok(heights)
+    Ok((heights, source_end))
 }
 
-/// Brings the blocks after the validator's last, until it has caught up or the sources have no more. Gives their heights.
-async fn restore_awaited(client: &Client, data_dir: &Path, out: Output) -> Result<Range<Height>> {
-    let Some(first) = awaited_block(data_dir)? else { return Ok(0..0) };
+/// Brings the blocks after the validator's last, until it has caught up or the sources have no more.
+async fn restore_awaited(client: &Client, data_dir: &Path, out: Output) -> Result<Brought> {
+    let Some(first) = awaited_block(data_dir)? else { return Ok((0..0, None)) };
     let mut next = first;
     // One that has got ahead of us has its blocks from peers.
-    while awaited_block(data_dir)?.is_some_and(|it| it <= next)
-        && restore_blocks(client, data_dir, next..=next, 1, out).await?.1.is_none()
-    {
+    while awaited_block(data_dir)?.is_some_and(|it| it <= next) {
+        if let (_, Some(failure)) = restore_blocks(client, data_dir, next..=next, 1, out).await? {
+            return Ok((first..next, Some(failure)));
+        }
         next += 1;
     }
-    Ok(first..next)
+    Ok((first..next, None))
 }
 
 /// Gives up after `most_failures` in a row. Gives how many it brought, and the sources' first failure. An error is the validator's.

@@ -74,6 +74,10 @@ impl<'a> Holdings<'a> {
             return Ok(false);
         }
         self.rescued.put(proof.header, own, block.body().transfers())?;
+        if let Err(Error::Damaged { .. }) = self.node.archive.transfers(proof.header.height) {
+            self.node.inbox.report(Event::Damaged(block.id()));
+            self.node.inbox.report(Event::Archived(block.into(), None));
+        }
         Ok(true)
     }
 

@@ -117,6 +117,33 @@ fn restore_fails_if_it_has_left_out_any_of_the_heights_that_were_named() {
     chain.folder.fails(&restore("1-1000000"), &["blocks are restored, but not those from height"]);
 }
 
+/// The second validator is down, so the chain stands.
+#[test]
+fn restore_takes_the_heights_of_a_volume_that_has_not_ended() {
+    let mut chain = Chain::launched(2);
+    let tip = loop {
+        chain.kill(1..2);
+        eventually("the chain stands", || !chain.status(0)["stall"].is_null());
+        match chain.height(0).unwrap() {
+            tip if tip % 64 > 0 => break tip,
+            _ => chain.start(1..2),
+        }
+        chain.goes_on();
+    };
+    let restore = format!("restore --from 127.0.0.1:{} --heights 1-{tip}", chain.port(0));
+    assert_eq!(chain.folder.json(&Chain::on(0, &restore))["restored_blocks"], tip);
+}
+
+#[test]
+fn restore_names_a_dead_source_though_the_validator_has_not_caught_up() {
+    let mut chain = Chain::launched(2);
+    chain.kill(chain.all());
+    chain.start(0..1);
+    eventually("it answers", || chain.height(0).is_some());
+    let dead = format!("127.0.0.1:{}", chain.port(1));
+    chain.folder.fails(&Chain::on(0, &format!("restore --from {dead}")), &["no source can be used", &dead]);
+}
+
 /// Flips a bit wherever the log in the folder `data` has these `bytes`.
 fn damage(chain: &Chain, data: &str, bytes: &[u8]) {
     use std::os::unix::fs::FileExt;
