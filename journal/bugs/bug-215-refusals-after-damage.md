@@ -12,13 +12,13 @@
 
 **What it cost.** Up to seven more reads at each damaged block. While a block cannot be mended, the core is told of it 200 times a second.
 
-**What is left.** Searches are refused until the stretch is mended, whatever their `expires`. A follower still mends one block for each search that it refuses.
+**What is left.** A follower still mends one block for each search that it refuses.
 
 **Still open.** With `heights` lost too, each block is named only by its child, so they are mended one at a time. That needs no client now, but took 55 s. We guessed that the archivist's idle tick set the pace, and looked every 5 ms instead. It still took 44 s, and the rest was not traced.
 Fetching the stretch's headers from a peer in one go is the fix to try. `a_stretch_that_has_lost_its_rows_too_is_named_several_blocks_at_a_time` is expected to fail.
 
-**Found later, and open,** by a model that tested this fix and wrote none of it. If nobody can mend the block, the refusals never end, even for a transfer that has only just expired. Any gap in the index fails a search, and the rebuilding stops at that block.
-We tried passing over the gaps outside a transfer's life. That showed that the rebuilding names the damage before it adopts the sound blocks above it. The change was not finished, and is left out.
-`the_sound_blocks_below_a_lost_one_are_indexed_again` is expected to fail. No test covers the refused expiries.
+**Found later,** by a model that tested this fix and wrote none of it. If nobody could mend the block, the refusals never ended, even for a transfer that had only just expired. Any gap in the index failed a search, and the rebuilding stopped at that block.
+Our first try only passed over the gaps outside a transfer's life, which left all blocks below the lost one unindexed. The index now keeps the damaged stretches by their heights and fills all else, and only a gap within a transfer's life fails its search.
+Tests: `the_sound_blocks_below_a_lost_one_are_indexed_again` and `a_lost_block_fails_no_search_…`.
 
 **A race in the fix.** A block that was mended just after the rebuilding had read it was still named as damaged, and the rebuilding then stood still. The test of stretches hung in 2 of 24 runs; we first blamed the attempt above. The rebuilding now looks again if any block was mended meanwhile.

@@ -1,6 +1,7 @@
 //! The final chain, for any thread to read.
 
 use std::collections::VecDeque;
+use std::ops::RangeInclusive;
 use std::sync::Arc;
 
 use parking_lot::Mutex;
@@ -216,16 +217,31 @@ impl Archive {
     /// A final transfer's height and place in its block. `None` is certain up to the height that [`Self::height`]
     /// gave before the call. Once blocks have been dropped, [`Error::Pruned`] takes its place.
     pub fn locate(&self, id: &TransferId) -> Result<Option<(Height, u32)>> {
+        self.locate_within(id, 1..=Height::MAX)
+    }
+
+    /// The same for a transfer that is valid only at the heights of its `life`. No other block has to be indexed.
+    pub fn locate_within(
+        &self,
+        id: &TransferId,
+        life: RangeInclusive<Height>,
+    ) -> Result<Option<(Height, u32)>> {
         let tip = self.height();
         self.ids.find(
             id,
+            life,
             |height, indexes| if height <= tip { self.index_of(id, height, indexes) } else { Ok(None) },
         )
     }
 
     /// The next few damaged blocks that keep [`Self::locate`] from answering. They should be fetched again before anyone asks.
     pub fn damaged_blocks(&self) -> Vec<BlockId> {
-        self.ids.stuck_on()
+        let tip = self.reader.tip();
+        self.ids
+            .stuck_on()
+            .into_iter()
+            .filter_map(|height| self.reader.heights.id(height, &tip).ok()?)
+            .collect()
     }
 
     /// Which of these `indexes` in a block holds the transfer, if any.

@@ -2,6 +2,7 @@
 
 use std::collections::{BTreeMap, HashMap};
 use std::iter::from_fn;
+use std::ops::RangeInclusive;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -41,9 +42,10 @@ pub(super) async fn settle(node: Arc<Service>, height: Height, mut waiters: Vec<
 
 /// Returns those for which to try again, as do its parts.
 async fn try_to_settle(node: &Service, height: Height, waiters: Vec<Waiter>) -> Vec<Waiter> {
-    let ids: Vec<_> = waiters.iter().map(|waiter| waiter.id).collect();
-    let places: Result<Vec<_>, _> =
-        node.read(height, move |archive| ids.iter().map(|id| locate(archive, id)).collect()).await;
+    let ids: Vec<_> = waiters.iter().map(|it| (it.id, life(node, it.transfer.payment.expires))).collect();
+    let places: Result<Vec<_>, _> = node
+        .read(height, move |archive| ids.iter().map(|(id, life)| locate(archive, id, life)).collect())
+        .await;
     let places = match places {
         Ok(places) => places,
         Err(problem) => return reject(waiters, &problem),
@@ -80,8 +82,13 @@ enum Place {
     NotFrom(Height),
 }
 
-fn locate(archive: &Archive, id: &TransferId) -> Result<Place, Error> {
-    match archive.locate(id) {
+/// The heights at which a transfer with this last height is valid.
+fn life(node: &Service, expires: Height) -> RangeInclusive<Height> {
+    node.chain.first_height_for(expires)..=expires
+}
+
+fn locate(archive: &Archive, id: &TransferId, life: &RangeInclusive<Height>) -> Result<Place, Error> {
+    match archive.locate_within(id, life.clone()) {
         Ok(place) => Ok(place.map_or(Place::NotFrom(1), |(height, index)| Place::At(height, index))),
         Err(Error::Pruned { first }) => Ok(Place::NotFrom(first)),
         Err(error) => Err(error),
@@ -171,8 +178,9 @@ pub(crate) async fn receipt(
     id: TransferId,
     expires: Option<Height>,
 ) -> Result<Option<Receipt>, Problem> {
+    let life = expires.map_or(1..=Height::MAX, |expires| life(node, expires));
     let ((proven, proof), index) =
-        match (node.read(height, move |archive| locate(archive, &id)).await?, expires) {
+        match (node.read(height, move |archive| locate(archive, &id, &life)).await?, expires) {
             (Place::At(height, index), _) => (node.proven(height, index).await?, index),
             (Place::NotFrom(before @ 2..), None) => {
                 return Err(explain(

@@ -7,21 +7,22 @@
 mod run;
 mod upkeep;
 
+use std::ops::{Range, RangeInclusive};
 use std::path::PathBuf;
 use std::sync::Arc;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use parking_lot::Mutex;
-use tidewater_chain::{Block, BlockId, Height, MAX_BLOCK_LIMIT, TransferId};
+use tidewater_chain::{Block, Height, MAX_BLOCK_LIMIT, TransferId};
 
 pub(crate) use self::run::{Name, Page};
 use self::run::{Run, Span};
-use crate::BLOCK_WEIGHT;
 use crate::error::{Error, Result, unless_damaged};
 use crate::files::{list, remove};
 use crate::reader::Reader;
 use crate::seal::checksum;
 use crate::task::{Closing, Task};
+use crate::{BLOCK_WEIGHT, MENDED_AT_ONCE};
 
 /// If the disk falls behind by this many runs' worth of ids, the log waits for it.
 const MAX_BACKLOG_RUNS: u64 = 4;
@@ -74,19 +75,29 @@ struct Tiers {
     recent_from: Height,
     /// Every block from `recent_from` up.
     recent: Vec<Arc<BlockKeys>>,
-    /// The next few damaged blocks that keep a gap from being filled.
-    stuck_on: Vec<BlockId>,
+    /// The stretches of the gaps whose blocks were found damaged, in order.
+    damaged: Vec<Span>,
     /// How often a block may have been mended. Damage that was seen before the last time is looked at again.
     mends: u64,
 }
 
 impl Tiers {
     fn gaps(&self) -> impl Iterator<Item = Span> {
-        let firsts = [1].into_iter().chain(self.runs.iter().map(|run| run.name.span.last + 1));
-        let ends = self.runs.iter().map(|run| run.name.span.first).chain([self.recent_from]);
-        let firsts = firsts.map(|first| first.max(self.first));
-        firsts.zip(ends).filter(|(first, end)| first < end).map(|(first, end)| Span { first, last: end - 1 })
+        between(self.first..self.recent_from, self.runs.iter().map(|run| run.name.span))
     }
+
+    /// The parts of those that are not known to be damaged.
+    fn fillable(&self) -> impl Iterator<Item = Span> {
+        self.gaps().flat_map(|gap| between(gap.first..gap.last + 1, self.damaged.iter().copied()))
+    }
+}
+
+/// What is left of `heights` without the `spans`, which are in order.
+fn between(heights: Range<Height>, spans: impl Iterator<Item = Span> + Clone) -> impl Iterator<Item = Span> {
+    let Range { start, end } = heights;
+    let firsts = [start].into_iter().chain(spans.clone().map(move |span| start.max(span.last + 1)));
+    let ends = spans.map(move |span| end.min(span.first)).chain([end]);
+    firsts.zip(ends).filter(|(first, end)| first < end).map(|(first, end)| Span { first, last: end - 1 })
 }
 
 #[derive(Default)]
@@ -127,7 +138,7 @@ impl IdIndex {
             }
         }
         let tiers =
-            Tiers { first, runs, recent_from: tip + 1, recent: Vec::new(), stuck_on: Vec::new(), mends: 0 };
+            Tiers { first, runs, recent_from: tip + 1, recent: Vec::new(), damaged: Vec::new(), mends: 0 };
         let tiers = Mutex::new(Arc::new(tiers));
         let index =
             Self { dir, reader, run_weight, tiers, tasks: Mutex::default(), closing: Closing::default() };
@@ -188,22 +199,24 @@ impl IdIndex {
 
     /// Stops covering the blocks below `first`. Their keys go in the background.
     pub(crate) fn drop_below(&self, first: Height) {
-        self.change(|tiers| (tiers.first, tiers.stuck_on) = (first, Vec::new()));
+        self.change(|tiers| tiers.first = first);
+        self.forget_damage(Span { first: 0, last: first - 1 });
     }
 
     /// Starts afresh, with the block at `first` as the next.
     pub(crate) fn leap(&self, first: Height) -> Result<()> {
         self.tasks.lock().spill.wait()?;
         self.change(|tiers| (tiers.first, tiers.recent_from, tiers.recent) = (first, first, Vec::new()));
-        self.retry();
+        self.drop_below(first);
         Ok(())
     }
 
     /// The first place with this id's key that `confirm` accepts, newest first. It is given a height, and each index in that
-    /// block which the key may stand for.
+    /// block which the key may stand for. Only a gap among the heights of its `life` can hide it.
     pub(crate) fn find(
         &self,
         id: &TransferId,
+        life: RangeInclusive<Height>,
         confirm: impl Fn(Height, &[u32]) -> Result<Option<u32>>,
     ) -> Result<Option<(Height, u32)>> {
         let (tiers, hash) = (self.view(), self.hash(id));
@@ -217,9 +230,14 @@ impl IdIndex {
                 }
             }
         }
-        match tiers.gaps().next() {
-            Some(_) => {
-                Err(tiers.stuck_on.first().map_or(Error::Reindexing, |&block| Error::Damaged { block }))
+        let is_in_life = |span: &Span| span.first <= *life.end() && *life.start() <= span.last;
+        match tiers.gaps().find(is_in_life) {
+            Some(_) if tiers.fillable().any(|span| is_in_life(&span)) => Err(Error::Reindexing),
+            // The read names the block, so that it is fetched. If it succeeds, the disk had failed only for a while.
+            Some(gap) => {
+                self.reader.transfers(gap.last.min(*life.end()))?;
+                self.forget_damage(Span { last: gap.last.min(*life.end()), ..gap });
+                Err(Error::Reindexing)
             }
             None if tiers.first > 1 => Err(Error::Pruned { first: tiers.first }),
             None => Ok(None),
@@ -238,13 +256,23 @@ impl IdIndex {
         read
     }
 
-    pub(crate) fn stuck_on(&self) -> Vec<BlockId> {
-        self.view().stuck_on.clone()
+    /// The highest few heights that it lacks for damage.
+    pub(crate) fn stuck_on(&self) -> Vec<Height> {
+        let tiers = self.view();
+        tiers.damaged.iter().flat_map(|span| span.first..=span.last).rev().take(MENDED_AT_ONCE).collect()
     }
 
-    /// A damaged block may have been mended.
-    pub(crate) fn retry(&self) {
-        self.change(|tiers| (tiers.stuck_on, tiers.mends) = (Vec::new(), tiers.mends + 1));
+    /// The block at `height` may have been mended.
+    pub(crate) fn retry(&self, height: Height) {
+        self.forget_damage(Span { first: height, last: height });
+    }
+
+    fn forget_damage(&self, span: Span) {
+        let rest = |held: &Span| between(held.first..held.last + 1, [span].into_iter());
+        self.change(|tiers| {
+            tiers.damaged = tiers.damaged.iter().flat_map(rest).collect();
+            tiers.mends += 1;
+        });
     }
 
     /// Starts whatever background work is due, and reports any that failed.

@@ -9,7 +9,7 @@ use tidewater_chain::Height;
 
 use super::run::{Item, Run, RunWriter, Span};
 use super::{BlockKeys, IdIndex, Tiers};
-use crate::error::{Error, Result};
+use crate::error::{Error, Result, unless_damaged};
 
 /// How many runs are merged at once.
 const FAN_IN: usize = 8;
@@ -19,8 +19,8 @@ const MAX_RUNS: usize = 48;
 
 /// After so many keys, a merge gives way to one of the runs that have come since.
 const MERGE_STEP: u64 = 1 << 16;
-/// So many damaged blocks are named at a time.
-const MENDED_AT_ONCE: usize = 8;
+/// The end of a long stretch of damage is found to within one in so many of its blocks.
+const DAMAGE_PRECISION: Height = 64;
 
 pub(super) enum Chore {
     Fill(Span),
@@ -39,9 +39,9 @@ impl Tiers {
                 return Some(Chore::Merge(vec![run.clone()]));
             }
         }
-        match self.gaps().last() {
-            Some(gap) if self.stuck_on.is_empty() => Some(Chore::Fill(gap)),
-            _ => self.cheapest_merge(0).map(|runs| Chore::Merge(runs.to_vec())),
+        match self.fillable().last() {
+            Some(gap) => Some(Chore::Fill(gap)),
+            None => self.cheapest_merge(0).map(|runs| Chore::Merge(runs.to_vec())),
         }
     }
 
@@ -118,32 +118,17 @@ impl IdIndex {
         Ok(())
     }
 
-    /// Indexes one run's worth from the top of `gap`, or as far as a damaged block. Damage comes in stretches, so it then looks
-    /// a little further for more.
+    /// Indexes one run's worth from the top of `gap`, or as far as a damaged block.
     fn fill(&self, gap: Span) -> Result<()> {
         let (mut blocks, mut weight, mends) = (Vec::new(), 0, self.view().mends);
         for height in (gap.first..=gap.last).rev() {
-            match self.read_keys(height) {
-                Ok(keys) => {
+            match unless_damaged(self.read_keys(height))? {
+                Some(keys) => {
                     weight += keys.weight;
                     blocks.push(keys);
                 }
-                Err(Error::Damaged { block }) => {
-                    let mut damaged = vec![block];
-                    for height in (gap.first..height).rev().take(MENDED_AT_ONCE - 1) {
-                        if let Err(Error::Damaged { block }) = self.reader.transfers(height) {
-                            damaged.push(block);
-                        }
-                    }
-                    damaged.dedup();
-                    self.change(|tiers| {
-                        if tiers.mends == mends {
-                            tiers.stuck_on = damaged;
-                        }
-                    });
-                    break;
-                }
-                Err(error) => return Err(error),
+                None if blocks.is_empty() => return self.pass_over_damage(gap, mends),
+                None => break,
             }
             if weight >= self.run_weight {
                 break;
@@ -153,6 +138,25 @@ impl IdIndex {
         if let Some(run) = self.write_run(&blocks)? {
             self.change(|tiers| tiers.adopt(run));
         }
+        Ok(())
+    }
+
+    /// Notes the damaged stretch at the top of `gap`, unless there have been more `mends` meanwhile.
+    fn pass_over_damage(&self, gap: Span, mends: u64) -> Result<()> {
+        let mut first = gap.last;
+        while let Some(next) = first.checked_sub(1 + (gap.last - first) / DAMAGE_PRECISION)
+            && next >= gap.first
+            && !self.closing.has_begun()
+            && unless_damaged(self.reader.transfers(next))?.is_none()
+        {
+            first = next;
+        }
+        self.change(|tiers| {
+            if tiers.mends == mends && first >= tiers.first {
+                let place = tiers.damaged.partition_point(|held| held.first < first);
+                tiers.damaged.insert(place, Span { first, ..gap });
+            }
+        });
         Ok(())
     }
 

@@ -118,9 +118,19 @@ fn with_a_lost_block() -> World {
     world
 }
 
-/// A known issue.
 #[test]
-#[should_panic(expected = "the rebuilding stops at the lost block")]
+fn a_lost_block_fails_no_search_for_a_transfer_whose_life_began_after_it() {
+    let world = with_a_lost_block();
+    let store = world.open();
+    assert!(matches!(locate(&store.archive, &Hash::ZERO), Err(Error::Damaged { .. })));
+    assert_eq!(store.archive.locate_within(&Hash::ZERO, 8..=72).unwrap(), None);
+    for life in [7..=71, 1..=7] {
+        assert!(matches!(store.archive.locate_within(&Hash::ZERO, life), Err(Error::Damaged { .. })));
+    }
+    assert!(!matches!(store.archive.locate_within(&world.block(3).body().ids()[0], 1..=3), Ok(None)));
+}
+
+#[test]
 fn the_sound_blocks_below_a_lost_one_are_indexed_again() {
     let world = with_a_lost_block();
     let store = world.open();
