@@ -12,12 +12,16 @@ An answer serves for one copy, and for a minute at most. The trial that gathered
 **Tests.** `whole_blocks_do_not_go_on_the_word_of_shares_that_have_rotted_unread`, `shares_that_were_read_when_others_dropped_their_blocks_are_read_again_for_the_last_copy` and `surplus_shares_are_not_deleted_on_the_word_of_shares_that_have_rotted_unread`. Each lost block 1 before.
 
 **What it cost.** Two messages, and a round trip more for each volume. A holder reads its share once for each group that asks at the same time: with equal stakes, at most 2.7 times the history. The limit is 64 MB/s, which a liar can use up on the spare time of a disk, and it does not yield to live blocks.
-By arithmetic, 80% keeps up among 1,200 with stakes by the square root of rank, at full load, each dropping another volume, but only just. That was not measured. Version 0.2.0 ignores the request, so an upgraded validator drops nothing until 80% has upgraded.
+By arithmetic, 80% keeps up among 1,200 with stakes by the square root of rank, at full load, each dropping another volume, but only just. That was not measured.
 
 **Not chosen.** Reading only our own share misses rot at the other four. Gathering every stripe before a drop would double each validator's traffic, and show only 40%. To remember a reading would let the last copy go on one that was made for the first.
 
 **A wrong guess.** Answers at first lived as long as their roll. An older test then showed restored blocks going on the audit that had let the log's copy go a second before.
 
 **Found later,** by a model that tested this fix and wrote none of it. Audits read the cache of the kernel, so rot on the device passed. Our guess that old shares had left it was wrong. Each reading now evicts its file first. Leavers were also released on any reading since the start, so a hand-over now reads every share again, which delays their release by as long as the check after a start. Tests: `…_sound_only_in_the_kernels_cache`, `a_leaver_with_the_last_whole_copies_…`.
+
+**The fix stopped all dropping in a mixed chain,** as the same model showed. Version 0.2.0 ignores an audit, so an upgraded validator dropped nothing until 80% had upgraded, and said "Healthy". We had filed that as a cost.
+It now fetches and checks every cell of those who have answered no audit for 8 s, if it needs them. Its status has `dropping_waits_at_percent`. Tests: `blocks_are_dropped_while_most_peers_are_yet_to_be_upgraded` and `no_block_goes_on_the_word_of_peers_that_answer_no_audit_…`.
+That fetches up to 2.7 times the history, at 10 MB/s at most, so by arithmetic it keeps up with a third of the full load in a small committee, and with less in a large one. A cell that 0.2.0 sends may come from its kernel's cache. To take its word instead would have been the old bug.
 
 **What is left.** A surplus share that is kept serves only its holder's answers.

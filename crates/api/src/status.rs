@@ -134,6 +134,10 @@ pub struct Status {
     /// After a change of committee, how much of the new stake has taken over the shares of old blocks. Absent once that is 80%.
     #[serde(default)]
     pub handed_over_percent: Option<u8>,
+    /// While it needs room and cannot drop its oldest blocks, how much of the stake has shown its shares of them. That takes 80%,
+    /// and its own share.
+    #[serde(default)]
+    pub dropping_waits_at_percent: Option<u8>,
     /// Whom a follower follows. A validator has none.
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     pub sources: Vec<SourceStatus>,

@@ -1,7 +1,7 @@
 //! Copies the shares that a change of committee has made ours from those who hold them, and deletes those that are ours no more.
 //!
 //! A copy costs the share's size, where remaking it costs the whole volume. Each cell is checked against the volume's root. If too few
-//! come, the epoch's shares are remade as after a lost disk, while copying is still tried.
+//! come, the epoch's shares are remade as after a lost disk, until a copy succeeds again.
 
 use std::collections::{BTreeMap, VecDeque};
 use std::io;
@@ -211,13 +211,14 @@ impl Heir {
             let fetch = |draft: &mut Draft| draft.fetch(cx, &mut library.shelf, &mut self.line, volume);
             let has_failed = copy.draft.as_mut().is_none_or(fetch);
             let is_done = copy.draft.as_mut().map_or(Ok(false), |draft| draft.write(cx, volume))?;
+            let first = cx.terms.volume_of(cx.terms.layout(volume).first_height);
             if let Some(Draft { catalogue, parts, .. }) = copy.draft.take_if(|_| is_done) {
                 library.shelf.put(cx, volume, catalogue.updated(cx).0, parts)?;
                 cx.count(Counter::SharesInherited, 1);
+                library.shelf.resume_copying(first..=volume);
             } else if copy.judge(cx.now, has_failed) {
                 cx.disk.discard(volume)?;
                 // The same peers hold all the volumes of an epoch, so the other epochs go first now.
-                let first = cx.terms.volume_of(cx.terms.layout(volume).first_height);
                 library.shelf.remake(first..=volume);
                 self.below = first;
             } else {

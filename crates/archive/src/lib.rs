@@ -24,6 +24,7 @@ mod handover;
 mod heir;
 mod in_use;
 mod index;
+mod inspector;
 mod io;
 mod label;
 mod layout;

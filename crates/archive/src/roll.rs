@@ -138,6 +138,31 @@ impl Roll {
         false
     }
 
+    /// The peers whose audits are awaited and who `are_mute`, if it cannot succeed without them.
+    pub(crate) fn needed_mutes(
+        &self,
+        terms: &Terms,
+        ours: Finding,
+        mut are_mute: impl FnMut(ValidatorId) -> bool,
+    ) -> Vec<ValidatorId> {
+        if !self.is_claimed(terms, ours) {
+            return Vec::new();
+        }
+        let is_mute = |&id: &ValidatorId| id != terms.me && !self.findings.contains_key(&id) && are_mute(id);
+        let (mute, rest): (Vec<_>, Vec<_>) = self.claimants(terms, ours).partition(is_mute);
+        if percent(self.layout.latest().1, rest.into_iter()) < HOLDING_PERCENT { mute } else { Vec::new() }
+    }
+
+    /// How much of the latest committee has come as far as is asked so far: to claim its share, and then to read it.
+    pub(crate) fn percent_shown(&self, terms: &Terms, ours: Option<Finding>) -> u64 {
+        let committee = self.layout.latest().1;
+        match ours {
+            Some(ours) if self.is_claimed(terms, ours) => percent(committee, self.findings.keys().copied()),
+            Some(ours) => percent(committee, self.claimants(terms, ours)),
+            None => percent(committee, self.those(|word| word.share.is_some())),
+        }
+    }
+
     pub(crate) fn end_audit(&mut self) {
         self.findings.clear();
     }

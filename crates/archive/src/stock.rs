@@ -22,6 +22,7 @@ pub struct Stock {
     /// The bytes of history and the time that remaking a share has taken on average.
     pub(crate) cost: Option<(u64, Duration)>,
     pub(crate) handed_on: Option<u8>,
+    pub(crate) held_up: Option<u8>,
     pub(crate) is_released: bool,
 }
 
@@ -40,6 +41,11 @@ impl Stock {
     /// While the latest committee is not known to have taken the archive over, the percentage of its stake that has. That ends at 80.
     pub fn handed_on(&self) -> Option<u8> {
         self.handed_on
+    }
+
+    /// While old blocks should go and have long been unable to, the percentage of the stake that has shown its shares of the oldest.
+    pub fn held_up(&self) -> Option<u8> {
+        self.held_up
     }
 
     /// Whether a committee without this validator has taken the archive over, so that it may be switched off for good.

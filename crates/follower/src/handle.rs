@@ -106,6 +106,7 @@ impl Handle {
             lacks_log: false,
             membership: None,
             handed_over_percent: None,
+            dropping_waits_at_percent: None,
             unanswered: None,
             links: None,
             lacking: None,

@@ -113,6 +113,19 @@ fn a_newcomer_fetches_its_shares_and_not_the_history() {
     assert!(kept < 4 * 24_000 * 160 / 7 && fetched < kept * 11 / 10, "{fetched} bytes for {kept}");
 }
 
+/// Only the few volumes that were in hand during the pause may be remade.
+#[test]
+fn a_newcomer_goes_back_to_copying_after_a_pause_in_the_hand_over() {
+    let mut world = World::archived(&[1; 20], &[20; 800]);
+    world.change(admit(20..21));
+    world.members[20].lie = Vec::clear;
+    world.start(20);
+    world.run_for(10.0);
+    world.members[20].lie = |_| {};
+    world.run_until(|world| world.shortfall(20).is_none());
+    assert!(world.members[20].remade <= 12, "{} of 200 volumes were remade", world.members[20].remade);
+}
+
 #[test]
 fn forged_and_withheld_shares_are_remade_from_the_others() {
     let mut world = World::archived(&[1; 6], &BLOCKS);

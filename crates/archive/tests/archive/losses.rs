@@ -116,6 +116,21 @@ fn headers_that_too_few_vouch_for_count_only_if_they_lead_to_a_certificate() {
     world.check(3, Question::Block(12), 12);
 }
 
+/// With the one holder, the liar brings the true digest to a fifth of the stake. It sends nothing else.
+#[test]
+fn a_liar_that_overstates_its_certificates_does_not_keep_the_last_copy_from_coming_back() {
+    let stakes = [2, 18, 20, 20, 20, 20];
+    let mut world = roomy(&stakes, &TRANSFERS);
+    world.members[1].lie = |all| {
+        all.retain(|it| !matches!(it, Message::Chunk { .. }));
+        if let Some(Message::Word(_, word)) = all.first_mut() {
+            word.grade.certified = u8::MAX;
+        }
+    };
+    (2..6).for_each(|id| world.replace_disk(id));
+    check_shares(&mut world, &roomy(&stakes, &TRANSFERS));
+}
+
 /// All have dropped their blocks, and only validator 0 still has shares of them.
 fn lost() -> World {
     let mut world = World::archived(&STAKES, &TRANSFERS);

@@ -316,6 +316,7 @@ async fn status(State(conduct): State<Conduct>) -> Json<Status> {
         lacks_log: false,
         membership: None,
         handed_over_percent: None,
+        dropping_waits_at_percent: None,
         unanswered: None,
         links: None,
         lacking: None,

@@ -3,6 +3,7 @@
 use tidewater_api::{
     Code, Health, Lacking, Links, Membership, MoneyStatus, Phase, Problem, Stall, Status, Tally, Unanswered,
 };
+use tidewater_archive::Stock;
 use tidewater_chain::{Chain, Stake, ValidatorId, quorum};
 use tidewater_server::{NEAR_TIP_SLOTS, explain};
 use tidewater_validator as validator;
@@ -10,7 +11,7 @@ use tidewater_validator as validator;
 pub(super) fn describe(
     status: validator::Status,
     links: Links,
-    (lacking, handed_over_percent): (Option<Lacking>, Option<u8>),
+    (lacking, stock): (Option<Lacking>, Stock),
     chain: &Chain,
     (me, membership): (ValidatorId, Membership),
 ) -> Status {
@@ -59,7 +60,8 @@ pub(super) fn describe(
         }),
         links: Some(links),
         lacking,
-        handed_over_percent,
+        handed_over_percent: stock.handed_on(),
+        dropping_waits_at_percent: stock.held_up(),
         sources: Vec::new(),
     }
 }
