@@ -10,6 +10,7 @@ mod image;
 mod message;
 mod order;
 mod restore;
+mod saved;
 mod sources;
 mod tally;
 mod work;

@@ -5,7 +5,7 @@ use std::sync::Arc;
 use tidewater_chain::{Header, Manifest, SnapshotCertificate, ValidatorId, Verifier};
 use tidewater_ledger::{Ledger, OpeningError, Snapshot};
 
-use crate::{Attestations, Image, restore};
+use crate::{Attestations, Certified, Image, restore};
 
 /// A job for a thread that nothing waits for.
 pub enum Work {
@@ -34,6 +34,8 @@ pub enum Done {
     UnknownEpoch,
     /// The certified pages for this block are no ledger.
     Unsound(Box<Header>),
+    /// What the driver has found on its disk, by [`Certified::load`].
+    Loaded(Option<Box<Certified>>),
 }
 
 impl Work {

@@ -21,6 +21,7 @@ use tidewater_store::retention::{self, Leaps, MAX_RECORD_BYTES, Parts};
 use tidewater_validator::{Answer, PROOFS_PER_QUERY, Query};
 
 use super::anchor::{Anchor, Finding, Stamp};
+use super::saved::SavedSnapshot;
 use super::shelf::Shelf;
 
 /// What can happen to a disk while its validator is down.
@@ -100,6 +101,7 @@ pub(super) struct Disk {
     /// Every block from before a leap, whether or not it is still left behind.
     earlier: BTreeMap<Height, Final>,
     pub(super) shelf: Shelf,
+    pub(super) snapshot: SavedSnapshot,
     /// Final blocks that fail their checksums until they are written again.
     pub(super) rotten: BTreeSet<BlockId>,
     /// All that was ever written, which no mishap touches.
@@ -131,6 +133,7 @@ impl Disk {
             leaps: Leaps::default(),
             earlier: BTreeMap::new(),
             shelf: Shelf::default(),
+            snapshot: SavedSnapshot::default(),
             rotten,
             evidence,
         }
@@ -389,7 +392,7 @@ impl Disk {
                 Some(backup) => (self.log, self.stamps, self.shelf) = backup.clone(),
                 None => self.log.truncate(place.max(1)),
             },
-            Mishap::Empty => (self.log, self.shelf) = Default::default(),
+            Mishap::Empty => (self.log, self.shelf, self.snapshot) = Default::default(),
             Mishap::Damaged if place < length && !matches!(self.log[place], Entry::Epoch(_)) => {
                 // A record's head says whether it was a pledge. If that survives and says no, the log keeps its fence.
                 let is_harmless = !self.log[place].is_pledge() && rng.random();

@@ -4,7 +4,8 @@ use std::rc::Rc;
 
 use rand::Rng;
 use tidewater_chain::ValidatorId;
-use tidewater_validator::{Command, Event, MAX_MESSAGE_BYTES, Message};
+use tidewater_snapshot::{Certified, Done};
+use tidewater_validator::{Command, Event, MAX_MESSAGE_BYTES, Message, Outcome};
 
 use super::archiver::Errand;
 use super::host::Input;
@@ -53,6 +54,9 @@ impl World<'_> {
             return Ok(());
         }
         if let Message::Archive(message) = message {
+            if let Some(line) = self.tracing.then(|| format!("{message:?}")) {
+                self.trace(format_args!("{index} <- {from} {line:.200}"));
+            }
             return self.archive(index, Errand::Message(from, message.clone()));
         }
         let stifled = self.stifle(from, host.id, message);
@@ -161,6 +165,15 @@ impl World<'_> {
                 host.validator()
                     .filter(|_| host.honest)
                     .map_or(Ok(()), |it| self.oracle.on_leap(self.now, it))?;
+            }
+            Command::SaveSnapshot(snapshot) => host.disk.snapshot.save(self.now, *snapshot),
+            Command::LoadSnapshot(tip) => {
+                let verifier = host.process.as_ref().map_or(&self.cluster.verifier, |it| &it.verifier);
+                let found = Certified::load(&host.disk.snapshot.bytes()[..], &**verifier, tip, 0);
+                found.iter().for_each(|_| self.oracle.paths.reach("disk: a saved snapshot is loaded"));
+                let event = Event::Done(Outcome::Snapshot(Done::Loaded(found.map(Box::new))));
+                let input = Happening::Input(index, Some(host.life), Input::Event(Box::new(event)));
+                self.agenda.add(self.now + 10 * MS, input);
             }
             Command::Sync(sync) => {
                 let (input, life) = (Input::Synced { sync, entries: host.disk.len() }, host.life);

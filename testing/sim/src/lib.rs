@@ -29,6 +29,7 @@ mod operators;
 mod oracle;
 mod paths;
 mod plan;
+mod saved;
 mod shelf;
 mod source;
 mod succession;

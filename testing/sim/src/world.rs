@@ -310,6 +310,7 @@ impl<'a> World<'a> {
         let host = &mut self.hosts[index];
         (host.process, host.life, host.paused_until) = (None, host.life + 1, 0);
         self.ticks[index] = Micros::MAX;
+        host.disk.snapshot.lose_power(self.now);
         let survivors = host.disk.lose_power(&mut self.rng);
         if self.plan.reboots(index, host.life) {
             host.disk.reboot();

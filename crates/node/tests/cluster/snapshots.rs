@@ -8,7 +8,7 @@ use tidewater_api::{Account, Code, Phase, TransferStatus};
 use tidewater_chain::testing::account_key;
 use tidewater_chain::{Address, BalanceProof, Height, Parameters, SnapshotCertificate};
 use tidewater_node::Hooks;
-use tidewater_snapshot::{Bundle, restore};
+use tidewater_snapshot::{Bundle, Certified, restore};
 use tidewater_validator::{Command, Event, Machine, Message, Time, Validator};
 
 use crate::harness::Cluster;
@@ -82,6 +82,31 @@ impl Machine for Absentee {
     fn validator(&self) -> &Validator {
         &self.validator
     }
+}
+
+#[tokio::test]
+async fn a_chain_that_has_restarted_gives_a_saved_snapshot_to_the_validator_that_it_waits_for() {
+    let mut cluster = Cluster::with(5, Parameters { replay_window: 16, ..Parameters::default() });
+    (0..4).for_each(|id| cluster.start(id));
+    let (file, chain) = (cluster.configs[0].data_dir.join("snapshot"), cluster.test.chain.clone());
+    let load = |bytes: &[u8], tip| Certified::load(bytes, &*chain, tip, 0).map(|it| it.image.height());
+    let saved = |tip| load(&std::fs::read(&file).ok()?, tip);
+    cluster.wait_for(0, |status| saved(status.height.saturating_sub(2)) >= Some(24)).await;
+    (0..4).rev().for_each(|id| cluster.stop(id));
+
+    let mut bytes = std::fs::read(&file).unwrap();
+    assert_eq!((saved(23), load(&bytes[..bytes.len() - 1], Height::MAX)), (None, None));
+    *bytes.last_mut().unwrap() ^= 1;
+    assert_eq!(load(&bytes, Height::MAX), None);
+    std::fs::write(cluster.configs[1].data_dir.join("snapshot"), bytes).unwrap();
+
+    let wrap = |validator, _, _| {
+        Box::new(Absentee { validator, is_cut_off: Arc::default(), must_leap: true }) as Box<dyn Machine>
+    };
+    cluster.start_with(4, Hooks { machine: Some(Box::new(wrap)), ..Hooks::default() });
+    let height = saved(Height::MAX).unwrap();
+    (0..2).for_each(|id| cluster.start(id));
+    cluster.wait_for(4, |status| status.serving && status.height > height + 24).await;
 }
 
 #[tokio::test]

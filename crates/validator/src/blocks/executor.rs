@@ -250,7 +250,7 @@ impl Executor {
         self.held.announcements.require(&cx.chain, header)
     }
 
-    /// To be called on every tick.
+    /// To be called on every tick, and whenever the ledger has a new tip.
     pub(crate) fn forget_changes(&mut self, cx: &Context) {
         let mut announcements = std::mem::take(&mut self.held.announcements);
         let is_wanted = |block: BlockId| {

@@ -12,7 +12,12 @@ impl Validator {
         let Self { cx, peers, snapshots, repair, .. } = self;
         match message {
             Message::Want(request) => repair.want_snapshot(cx, snapshots, from, request),
-            Message::WantCertificate(height) => self.send_certificate(from, height),
+            Message::WantCertificate(height) => {
+                if cx.now >= self.tip_since + cx.timing.stall {
+                    snapshots.on_wanted_in_a_stall(cx, self.blocks.ledger().tip().height);
+                }
+                self.send_certificate(from, height);
+            }
             _ if peers.is_banned(from) => {}
             Message::Attest(attestation) => {
                 snapshots.on_attestation(from, *attestation);

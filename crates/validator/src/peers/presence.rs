@@ -49,7 +49,7 @@ impl Presence {
     }
 
     /// Whether `peer` has been silent for so long that it should be pinged out of turn.
-    pub(super) fn is_out_of_contact(&self, now: Time, peer: ValidatorId) -> bool {
+    pub(crate) fn is_out_of_contact(&self, now: Time, peer: ValidatorId) -> bool {
         now >= self.peers[peer].contact_at + self.timing.remeasure
     }
 

@@ -8,6 +8,7 @@ use tidewater_ledger::Ledger;
 use tidewater_snapshot::{Download, Fragment, Request, Work};
 
 use crate::context::Context;
+use crate::policy::snapshots::{STALLS_FOR_A_BLOCK, STALLS_FOR_A_SNAPSHOT};
 use crate::view::View;
 use crate::{Counter, Forged, Job, Message, Time};
 
@@ -28,9 +29,17 @@ pub(super) struct Joiner {
     next_ask: Time,
     /// Who has attested to the snapshot that is being fetched. The others may have been away with us.
     attesters: ValidatorSet,
+    /// The snapshots that no peer has given us. They get another try once we have found no other until that time.
+    given_up: (Vec<Height>, Time),
+    /// Our ledger's height, and since when it has waited there for a final block.
+    waiting: (Height, Time),
 }
 
 impl Joiner {
+    pub(super) fn has_given_up(&self, height: Height) -> bool {
+        self.given_up.0.contains(&height)
+    }
+
     pub(super) fn arriving(&self, cx: &Context) -> Option<Header> {
         match &self.stage {
             Stage::Idle => None,
@@ -80,10 +89,24 @@ impl Joiner {
     }
 
     /// `best` is the highest certificate that has been verified.
-    pub(super) fn tick(&mut self, cx: &mut Context, view: View, best: Option<&SnapshotCertificate>) {
+    pub(super) fn tick(
+        &mut self,
+        cx: &mut Context,
+        view: View,
+        best: Option<&SnapshotCertificate>,
+        is_cut_short: bool,
+    ) {
         let (tip, finalized) = (view.ledger().tip(), view.votor().finalized().slot);
+        let lag = cx.chain.timeline().distance(tip.slot, finalized);
+        // One that hears nobody has no reason to think that a block is lost.
+        let is_alone =
+            || view.peers.all().iter().all(|&it| view.peers.presence().is_out_of_contact(cx.now, it));
+        if lag == 0 || tip.height != self.waiting.0 || is_cut_short || is_alone() {
+            self.waiting = (tip.height, cx.now);
+        }
+        self.give_up_if_due(cx);
         // No fewer slots than blocks lie between.
-        let may_be_far = cx.chain.timeline().distance(tip.slot, finalized) > longest_walk(cx, tip.height);
+        let may_be_far = lag > self.longest_walk(cx, tip.height);
         let is_fetching = matches!(self.stage, Stage::Fetching(..));
         if (may_be_far || is_fetching) && cx.now >= self.next_ask {
             self.next_ask = cx.now + cx.timing.retry;
@@ -129,10 +152,24 @@ impl Joiner {
         }
     }
 
+    /// A certificate can outlast its snapshot, and a chain that waits for us makes no later one.
+    fn give_up_if_due(&mut self, cx: &Context) {
+        let (patience, (heights, until)) = (cx.timing.stall * STALLS_FOR_A_SNAPSHOT, &mut self.given_up);
+        if let Stage::Fetching(download, _) = &self.stage {
+            *until = cx.now + patience;
+            if cx.now >= download.moved_at() + patience {
+                heights.push(download.manifest().header.height);
+                self.stage = Stage::Idle;
+            }
+        } else if cx.now >= *until {
+            heights.clear();
+        }
+    }
+
     /// Whether to fetch the snapshot of `manifest`, instead of what we are doing.
     fn prefers(&self, cx: &Context, tip: Height, manifest: &Manifest) -> bool {
         match &self.stage {
-            Stage::Idle => manifest.header.height.saturating_sub(tip) > longest_walk(cx, tip),
+            Stage::Idle => manifest.header.height.saturating_sub(tip) > self.longest_walk(cx, tip),
             // Peers keep the last but one, which is worth finishing if that is nearer than beginning again.
             Stage::Fetching(download, _) => {
                 let is_promising = download.is_half_done() && is_moving(cx, download);
@@ -142,12 +179,13 @@ impl Joiner {
             Stage::Restoring(_) | Stage::Restored(_) => false,
         }
     }
-}
 
-/// The most blocks that are fetched one by one from the height `tip`. After a leap every old block must be rebuilt, so it
-/// is only for one who lacks more than it has, or more than it would keep.
-fn longest_walk(cx: &Context, tip: Height) -> Height {
-    tip.min(cx.tuning.retained_blocks).max(cx.chain.snapshot_blocks())
+    /// The most blocks that are fetched one by one from the height `tip`. After a leap every old block must be rebuilt, so it
+    /// is only for one who lacks more than it has, or more than it would keep, or a block that does not come.
+    fn longest_walk(&self, cx: &Context, tip: Height) -> Height {
+        let is_stuck = cx.now >= self.waiting.1 + cx.timing.stall * STALLS_FOR_A_BLOCK;
+        if is_stuck { 0 } else { tip.min(cx.tuning.retained_blocks).max(cx.chain.snapshot_blocks()) }
+    }
 }
 
 fn is_moving(cx: &Context, download: &Download) -> bool {

@@ -15,8 +15,9 @@ use tidewater_snapshot::{Attestation, Certified, Done, Fragment, Image, Message,
 use self::joiner::Joiner;
 use self::round::Round;
 use crate::context::Context;
+use crate::policy::snapshots::STALLS_FOR_A_SNAPSHOT;
 use crate::view::View;
-use crate::{Counter, Forged, Job};
+use crate::{Command, Counter, Forged, Job, Time};
 
 /// What the other components need to know.
 pub(crate) enum Output {
@@ -40,6 +41,10 @@ pub(crate) struct Snapshots {
     own: Own,
     /// Our last two that were certified, the newer first. Those who began to fetch the older have time to finish.
     shelf: Vec<Certified>,
+    /// One that an earlier life has saved, while the shelf is empty. It may be old, so it is only for peers.
+    loaded: Option<Box<Certified>>,
+    is_loading: bool,
+    next_load: Time,
     tally: Tally,
     /// The highest certificate that we have verified, whether or not we have its snapshot.
     best: Option<SnapshotCertificate>,
@@ -59,11 +64,17 @@ impl Snapshots {
 
     /// The answer for a peer whose latest is at `height`, or who wants none below it.
     pub(crate) fn certificate_from(&self, height: Height) -> Option<Message> {
-        self.best.clone().filter(|it| it.height() >= height).map(|it| Message::Certificate(Box::new(it)))
+        // After a restart of all, nobody may have the snapshot of the best.
+        let mut known = self.loaded.iter().map(|it| &it.certificate).chain(&self.best);
+        known.find(|it| it.height() >= height).map(|it| Message::Certificate(Box::new(it.clone())))
     }
 
     pub(crate) fn image(&self, height: Height) -> Option<&Image> {
-        self.shelf.iter().map(|it| &*it.image).find(|image| image.height() == height)
+        self.shelf
+            .iter()
+            .chain(self.loaded.as_deref())
+            .map(|it| &*it.image)
+            .find(|image| image.height() == height)
     }
 
     /// The last block of a snapshot that is on its way. Fetching the blocks below it would be a waste.
@@ -96,13 +107,22 @@ impl Snapshots {
         cx.effects.run(Job::Snapshot(Work::Hash(Box::new(ledger.snapshot()), earlier, retired)));
     }
 
+    /// A peer wants a snapshot, and our ledger stands at `tip`. The chain may be waiting for that peer, and then makes no new one.
+    pub(crate) fn on_wanted_in_a_stall(&mut self, cx: &mut Context, tip: Height) {
+        if self.shelf.is_empty() && self.loaded.is_none() && !self.is_loading && cx.now >= self.next_load {
+            self.is_loading = true;
+            cx.effects.push(Command::LoadSnapshot(tip));
+        }
+    }
+
     pub(crate) fn on_attestation(&mut self, from: ValidatorId, attestation: Attestation) {
         self.tally.add(from, attestation);
     }
 
     /// One who puts a forgery in the place of a good offer is banned for it, and the good one comes again.
     pub(crate) fn on_certificate(&mut self, from: ValidatorId, certificate: Box<SnapshotCertificate>) {
-        if certificate.height() > self.offered.as_ref().map_or(self.best_height(), |(_, it)| it.height()) {
+        let highest = self.offered.as_ref().map_or(self.best_height(), |(_, it)| it.height());
+        if certificate.height() > highest && !self.joiner.has_given_up(certificate.height()) {
             self.offered = Some((from, certificate));
         }
     }
@@ -144,6 +164,10 @@ impl Snapshots {
             }
             Done::Restored(ledger) => self.joiner.on_restored(ledger),
             Done::UnknownEpoch => (self.joiner, self.lacks_epoch) = (Joiner::default(), true),
+            Done::Loaded(found) => {
+                (self.is_loading, self.next_load) = (false, cx.now + cx.timing.stall * STALLS_FOR_A_SNAPSHOT);
+                self.loaded = found.filter(|_| self.shelf.is_empty());
+            }
             Done::Unsound(header) => return Some(Output::Diverged(*header)),
         }
         self.shelve(cx)
@@ -167,14 +191,16 @@ impl Snapshots {
         if certificate.manifest == image.manifest() {
             cx.effects.count(Counter::SnapshotsCertified, 1);
             self.shelf.insert(0, Certified { image, certificate });
+            self.loaded = None;
+            cx.effects.push(Command::SaveSnapshot(Box::new(self.shelf[0].clone())));
         } else if certificate.height() == image.height() {
             return Some(Output::Diverged(certificate.manifest.header));
         }
         None
     }
 
-    /// To be called on every tick.
-    pub(crate) fn tick(&mut self, cx: &mut Context, view: View) {
+    /// To be called on every tick. If our chain `is_cut_short`, the log has later blocks, which a leap would give up.
+    pub(crate) fn tick(&mut self, cx: &mut Context, view: View, is_cut_short: bool) {
         if let Own::Attesting(_, round) = &mut self.own {
             round.go_on(cx, view.peers);
         }
@@ -184,7 +210,8 @@ impl Snapshots {
             self.is_checking = true;
             cx.effects.run(Job::Snapshot(work));
         }
-        self.joiner.tick(cx, view, self.best.as_ref());
+        self.joiner.tick(cx, view, self.best.as_ref(), is_cut_short);
+        self.best.take_if(|it| self.joiner.has_given_up(it.height()));
     }
 
     /// Whatever this gives is for a height above the best certificate's.

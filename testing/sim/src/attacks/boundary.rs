@@ -218,9 +218,15 @@ fn passes_without_a_snapshot(succession: Succession) {
 }
 
 #[test]
-#[should_panic(expected = "4 finalizes nothing new")]
 fn needed_newcomers_join_though_snapshots_and_old_blocks_are_lost() {
     passes_without_a_snapshot(restart_before_newcomers());
+}
+
+#[test]
+fn seeds_in_which_needed_newcomers_found_no_snapshot_pass() {
+    for seed in [3_000_585, 3_402_799, 3_403_794, 3_873_397] {
+        passes(&Plan::draw(seed), "epoch: ended");
+    }
 }
 
 #[test]

@@ -15,7 +15,6 @@ fn assert_plan_passes(plan: &Plan) {
 }
 
 #[test]
-#[should_panic(expected = "keeps 253 entries for 5 unsettled slots")]
 fn state_is_within_its_bound_as_a_long_stretch_before_a_boundary_becomes_final() {
     assert_passes(7_732_020);
 }

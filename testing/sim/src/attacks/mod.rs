@@ -31,6 +31,7 @@ mod prompt_liar;
 mod recovered_weight;
 mod relapse;
 mod rolled_back;
+mod saved_snapshot;
 mod second_absence;
 mod second_word;
 mod skipping_ahead;

@@ -337,7 +337,7 @@ impl<'a> Host<'a> {
                 self.violation = self.disk.leap(*snapshot).err().or(self.violation.take())
             }
             Command::Halt(halt) => self.violation = Some(format!("validator {} stops: {halt}", self.id)),
-            Command::BarrierPassed { .. } => {}
+            Command::BarrierPassed { .. } | Command::SaveSnapshot(_) | Command::LoadSnapshot(_) => {}
             Command::Note(note) => self.diary.on_note(now, note),
         }
     }

@@ -1,0 +1,33 @@
+//! A certified snapshot as a file. It needs no checksum, for the certificate vouches for every byte.
+
+use std::io::Read;
+use std::sync::Arc;
+
+use borsh::{BorshDeserialize, BorshSerialize};
+use tidewater_chain::{Height, SnapshotCertificate, Verifier};
+
+use crate::{Certified, Image, restore};
+
+impl Certified {
+    /// The file, piece by piece: the certificate, and then each page after its length.
+    pub fn save(&self) -> impl Iterator<Item = Vec<u8>> {
+        let pages = self.image.pages(0).map(|page| encode(&page.encode()));
+        std::iter::once(encode(&self.certificate)).chain(pages)
+    }
+
+    /// Reads that back, if it is whole, of this chain, and not above the height `tip`.
+    pub fn load(mut file: impl Read, verifier: &dyn Verifier, tip: Height, seed: u64) -> Option<Self> {
+        let (chain, certificate) =
+            (verifier.chain(), SnapshotCertificate::deserialize_reader(&mut file).ok()?);
+        (certificate.height() <= tip && certificate.verify(verifier).is_ok()).then_some(())?;
+        let pages = (0..certificate.manifest.pages).map(|_| Vec::deserialize_reader(&mut file).ok());
+        let state =
+            restore(chain, &certificate.manifest, pages.collect::<Option<_>>()?, seed).ok()?.snapshot();
+        let image = Arc::new(Image::new(state).on(chain));
+        (image.manifest() == certificate.manifest).then_some(Self { image, certificate })
+    }
+}
+
+fn encode(value: &impl BorshSerialize) -> Vec<u8> {
+    borsh::to_vec(value).expect("writing to memory cannot fail")
+}
