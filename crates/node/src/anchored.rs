@@ -49,16 +49,22 @@ impl Signer for AnchoredSigner {
     }
 }
 
-/// Keeps the anchor in its place until this is dropped.
+/// Keeps the anchor in its place until this is dropped, and does what else is `due` after each look and at the end.
 pub(crate) struct AnchorWatch(Option<(Sender<()>, JoinHandle<()>)>);
 
 impl AnchorWatch {
-    pub(crate) fn start(lock: Arc<AnchorLock>, halt: &Arc<Halt>) -> Result<Self> {
+    pub(crate) fn start(
+        lock: Arc<AnchorLock>,
+        halt: &Arc<Halt>,
+        mut due: impl FnMut(&AnchorLock) + Send + 'static,
+    ) -> Result<Self> {
         let (stop, stopped) = mpsc::channel();
         let thread = halt.spawn("anchor", move || {
             while stopped.recv_timeout(WATCH_INTERVAL) == Err(RecvTimeoutError::Timeout) {
                 lock.hold()?;
+                due(&lock);
             }
+            due(&lock);
             Ok(())
         })?;
         Ok(Self(Some((stop, thread))))

@@ -6,6 +6,8 @@ use anyhow::{Context, Result, anyhow, bail, ensure};
 use tidewater_chain::{Chain, Genesis, Hash, ValidatorId, ValidatorKeys};
 use tidewater_store::Owner;
 
+use crate::bearings::Bearings;
+use crate::keepsakes::Keepsakes;
 use crate::sources::Sources;
 use crate::{Config, ValidatorKey, files, secrets};
 
@@ -15,6 +17,8 @@ pub(crate) struct Identity {
     pub(crate) keys: ValidatorKeys,
     /// Whose the data folder is, and where its anchor is.
     pub(crate) owner: Owner,
+    pub(crate) keepsakes: Keepsakes,
+    pub(crate) bearings: Bearings,
 }
 
 impl Identity {
@@ -27,6 +31,13 @@ impl Identity {
         let chain = open_chain(json.as_bytes(), config).with_context(|| format!("cannot use {genesis}"))?;
         let (chain, vote_key) = (Arc::new(chain), keys.vote_key());
         tidewater_store::read_epochs(&config.data_dir, &chain)?;
+        let keepsakes = Keepsakes::new(&chain, &keys, &anchors, config);
+        if chain.validator_with(&vote_key).is_none()
+            && (!config.sources.is_empty() || keepsakes.epochs.exists())
+        {
+            check_folder(&chain, config)?;
+        }
+        let bearings = Bearings::take(&chain, config, &keepsakes, &report)?;
         let me = match chain.validator_with(&vote_key) {
             Some(me) => me,
             None => {
@@ -35,17 +46,6 @@ impl Identity {
                     "no validator in {genesis} has the key in {key}; use the key that your entry was made with. If it \
                      joins the chain by a proposal, name other nodes under `sources` in the config"
                 );
-                let is_known = |&id: &ValidatorId| chain.epochs().any(|epoch| epoch.committee.contains(id));
-                // The index may have passed to this key. If not, the folder is refused when it is opened.
-                if let Some(other) = tidewater_store::validator_of(&config.data_dir).filter(is_known)
-                    && !tidewater_store::has_empty_log(&config.data_dir)
-                {
-                    bail!(
-                        "the folder {} is that of validator {other}, which has another key than {key}; a new key needs a \
-                         new `data_dir`",
-                        config.data_dir.display()
-                    );
-                }
                 Sources::new(&chain, config)?.await_admission(&vote_key, report)?
             }
         };
@@ -53,8 +53,25 @@ impl Identity {
         let (is_on_device, former_anchor) = (config.anchor_on_device, config.anchor.clone());
         let former_secret = Hash::of(&[b"tidewater turns", &keys.link_secret()]);
         let owner = Owner { validator: me, anchors, is_on_device, former_anchor, former_secret };
-        Ok(Self { chain, me, keys, owner })
+        Ok(Self { chain, me, keys, owner, keepsakes, bearings })
     }
+}
+
+/// For a key that the folder does not know.
+fn check_folder(chain: &Chain, config: &Config) -> Result<()> {
+    let key = config.key.display();
+    let is_known = |&id: &ValidatorId| chain.epochs().any(|epoch| epoch.committee.contains(id));
+    // The index may have passed to this key. If not, the folder is refused when it is opened.
+    if let Some(other) = tidewater_store::validator_of(&config.data_dir).filter(is_known)
+        && !tidewater_store::has_empty_log(&config.data_dir)
+    {
+        bail!(
+            "the folder {} is that of validator {other}, which has another key than {key}; a new key needs a \
+             new `data_dir`",
+            config.data_dir.display()
+        );
+    }
+    Ok(())
 }
 
 /// A disk that is old or empty does not know the latest members. With sources it soon will, so then this only warns.

@@ -11,10 +11,12 @@
 //! thread, whose result comes back as an event. `docs/design/node.md` lists the threads.
 
 mod anchored;
+mod bearings;
 mod config;
 pub mod files;
 mod hooks;
 mod identity;
+mod keepsakes;
 mod key_file;
 mod names;
 mod node;
@@ -32,7 +34,8 @@ pub use hooks::Hooks;
 pub use key_file::{read_seed, write_seed};
 pub use node::{Node, init, run};
 pub use operator::{
-    Confirmation, awaited_block, confirm, cut_off_blocks, fuzz as fuzz_request, restore_block, wanted_blocks,
+    Confirmation, awaited_block, confirm, confirm_moved, cut_off_blocks, fuzz as fuzz_request, restore_block,
+    wanted_blocks,
 };
 pub use runtime::{SecondCopy, wall_clock_ms};
 pub use validator_key::ValidatorKey;

@@ -2,7 +2,7 @@
 
 use std::fmt;
 
-use tidewater_chain::{BlockId, EpochError, EpochNumber, Hash, PROTOCOL};
+use tidewater_chain::{BlockId, EpochError, EpochNumber, Hash, PROTOCOL, ValidatorId};
 use tidewater_ledger::Rejection;
 
 /// Something is proven final that this validator cannot go on from. Any further answer could be wrong.
@@ -18,6 +18,8 @@ pub enum Halt {
     InvalidChange(EpochNumber),
     /// The change to this epoch needs a later protocol than this build has.
     NewProtocol(EpochNumber),
+    /// It has no log, and this peer tells of other epochs than the rest have proven.
+    Disputed(ValidatorId),
 }
 
 impl fmt::Display for Halt {
@@ -37,6 +39,11 @@ impl fmt::Display for Halt {
             Self::InvalidChange(epoch) => {
                 write!(f, "the final change to epoch {epoch} is invalid here. {ADVICE}")
             }
+            Self::Disputed(peer) => write!(
+                f,
+                "validator {peer} tells of other changes of committee than this one was shown, and retired keys can forge those. \
+                 Name present members' APIs under `sources` in the config, and start again"
+            ),
             Self::NewProtocol(epoch) => write!(
                 f,
                 "the committee has enacted a later protocol for epoch {epoch}, and this program knows only the versions up to {PROTOCOL}. \

@@ -143,6 +143,15 @@ impl Chain {
         ids.for_each(|id| self.folder.lose_anchor(id));
     }
 
+    /// Leaves it nothing but its key, its config and the genesis.
+    pub(super) fn replace_machine(&self, id: u16) {
+        let key = self.folder.path(&format!("v{id}/validator.key"));
+        let (seed, anchors) =
+            (ValidatorKey::read(&key).unwrap().seed, self.folder.memory(&format!("new{id}")));
+        self.each(id..id + 1, "rm -rf v#/data v#/.tidewater-* v#/validator.key");
+        ValidatorKey { seed, anchors }.write(&key).unwrap();
+    }
+
     /// Copies each data folder as it is at one instant.
     pub(super) fn back_up(&self, ids: Ids) {
         let running = || ids.clone().filter(|id| self.running.contains_key(id));

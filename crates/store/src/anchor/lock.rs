@@ -9,6 +9,7 @@ use std::time::UNIX_EPOCH;
 use parking_lot::{Mutex, MutexGuard};
 
 use super::place::Place;
+use super::tally::{Count, Tally};
 use super::{BYTES, Mark, Owner, Purpose, SHARED_MEMORY};
 use crate::error::{Context, Error, Result};
 use crate::files::{if_present, write_over};
@@ -151,14 +152,22 @@ pub struct AnchorLock {
     reads: Reads,
     /// Once it is lost, it stays so.
     held: Mutex<Result<Held>>,
+    tally: Mutex<Tally>,
+    /// That of the data folder which it was taken for.
+    folder: u32,
 }
 
 impl AnchorLock {
     pub(super) fn take(owner: &Owner, folder: &Folder, purpose: Purpose) -> Result<Self> {
         let (place, seeds, reads) =
             (Place::new(owner, folder)?, Seeds::new(owner, folder)?, folder.reads.clone());
-        let held = Held::take(&place, seeds, &reads, purpose)?;
-        Ok(Self { place, seeds, reads, held: Mutex::new(Ok(held)) })
+        let mut held = Held::take(&place, seeds, &reads, purpose)?;
+        let (tally, folder) = (Tally::read(&place.dir, &place.path)?, super::folder_id(folder.label.salt));
+        if let Some(mark) = held.mark.as_mut().filter(|it| tally.belies(Count::of(held.seal.mask, **it))) {
+            tracing::warn!(path = %place.path.display(), "an old copy was written over the anchor, so it vouches for nothing");
+            (mark.is_left_behind, mark.has_voted) = (true, true);
+        }
+        Ok(Self { place, seeds, reads, held: Mutex::new(Ok(held)), tally: Mutex::new(tally), folder })
     }
 
     /// Makes sure that the locked file is still the one that another start would find. If it has been removed or replaced,
@@ -201,21 +210,29 @@ impl AnchorLock {
         self.held.lock().as_ref().ok()?.mark
     }
 
+    /// Whether the key has begun to vote with this data folder's log.
+    pub fn has_voted(&self) -> bool {
+        self.mark().is_some_and(|mark| mark.has_voted && mark.folder == self.folder)
+    }
+
     pub(super) fn shows_vote(&self) -> bool {
         self.held.lock().as_ref().map_or(true, |held| held.had_vote || held.shows_vote())
     }
 
     pub(super) fn write(&self, mark: Mark) -> Result<()> {
-        let unsynced = {
+        let mut tally = self.tally.lock();
+        let (count, unsynced) = {
             let mut guard = self.renewed();
             let held = guard.as_mut().map_err(|error| error.clone())?;
+            let count = Count::of(held.seal.mask, mark);
+            tally.make_way(count)?;
             self.store(held, mark)?;
             // The mark before our first may be one that outlasts a reboot, and no power cut may bring that back.
             let is_first = !std::mem::replace(&mut held.has_synced, true);
-            (self.place.is_on_device || is_first).then(|| held.file.clone())
+            (count, (self.place.is_on_device || is_first).then(|| held.file.clone()))
         };
         // Without the mutex, for which every signature waits.
-        unsynced.map_or(Ok(()), |file| self.sync(&file))
+        unsynced.map_or(Ok(()), |file| self.sync(&file)).map(|()| tally.follow(count))
     }
 
     fn store_and_sync(&self, held: &mut Held, mark: Option<Mark>) -> Result<()> {

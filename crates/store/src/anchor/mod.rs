@@ -7,19 +7,23 @@
 //! one anchor on a machine, whatever its user, config or data folder, and does not run without the lock on it.
 
 mod lock;
+mod machine;
 mod migration;
 mod note;
 mod place;
 mod signing;
+mod tally;
 
 use std::ops::Range;
 use std::path::PathBuf;
 use std::sync::Arc;
+use std::time::Duration;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use tidewater_chain::{Hash, SigningState, ValidatorId};
 
 pub use self::lock::AnchorLock;
+pub use self::machine::former_machine;
 use self::migration::FormerAnchors;
 pub use self::signing::SigningFile;
 use crate::error::{Context, Error, Result};
@@ -64,6 +68,16 @@ impl Owner {
     /// The file of its anchor.
     pub fn anchor(&self, chain: Hash) -> PathBuf {
         self.anchors.join(format!("{chain}-{}", self.validator))
+    }
+
+    /// How long ago its anchor last followed a log with votes. That is for ever, if it shows none.
+    pub fn absence(&self, chain: Hash) -> Duration {
+        let since_vote = || {
+            let (file, mut bytes) = (place::options().open(self.anchor(chain)).ok()?, [0; BYTES]);
+            std::io::Read::read_exact(&mut &file, &mut bytes).ok().filter(|()| Mark::shows_vote(&bytes))?;
+            file.metadata().ok()?.modified().ok()?.elapsed().ok()
+        };
+        since_vote().unwrap_or(Duration::MAX)
     }
 }
 
@@ -128,6 +142,8 @@ pub(crate) struct Anchor {
     pub(crate) signing: Arc<SigningFile>,
     /// Their locks keep release 0.1.0 from starting beside us.
     _former: FormerAnchors,
+    /// The data folder, until it has been told that this machine's anchor follows it.
+    unnoted: Option<PathBuf>,
     salt: u64,
     /// The log's last bytes as we wrote them, for its files may be swapped under us.
     tail: Vec<u8>,
@@ -163,6 +179,7 @@ impl Anchor {
             lock,
             signing: Arc::new(signing),
             _former: former,
+            unnoted: Some(folder.dir.clone()),
             salt: folder.label.salt,
             tail: Vec::new(),
             follows: purpose == Purpose::Init,
@@ -245,10 +262,11 @@ impl Anchor {
     }
 
     /// To be called after each sync, before anything that waited for it leaves.
-    pub(crate) fn follow(&self, end: Position) -> Result<()> {
+    pub(crate) fn follow(&mut self, end: Position) -> Result<()> {
         if !self.follows {
             return Ok(());
         }
+        self.unnoted.take().map_or(Ok(()), |dir| machine::note(&dir))?;
         let tail = Digest::of(self.salt, &self.tail, end);
         let (has_voted, folder) = (self.has_voted, folder_id(self.salt));
         self.lock.write(Mark { end, tail, is_left_behind: !self.vouches, has_voted, folder })

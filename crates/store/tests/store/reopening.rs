@@ -34,6 +34,7 @@ fn a_reopened_store_has_the_chain_and_what_lies_beyond_it() {
         reached: Default::default(),
         may_regain_fence: false,
         may_lack_change: false,
+        outside: Default::default(),
         epochs: Vec::new(),
         unreached: None,
         is_anchored: false,

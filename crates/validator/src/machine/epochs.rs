@@ -107,10 +107,13 @@ impl Validator {
 
     /// Hands a message to the epoch that it is of, if its sender has a say in that.
     pub(super) fn sort_message(&mut self, from: ValidatorId, message: Message) {
+        if let Message::Epoch(crate::EpochMessage::Status { known, hash, .. }) = message {
+            self.lifecycle.on_status(&self.cx, from, known, hash);
+        }
+        if self.lifecycle.shuns(&self.cx, from, &message) {
+            return;
+        }
         if let Message::Epoch(message) = message {
-            if let crate::EpochMessage::Status { known, .. } = message {
-                self.lifecycle.on_status(from, known);
-            }
             return self.boundary.on_message(&mut self.cx, view!(self), from, message);
         }
         let (active, is_peer) =
@@ -364,6 +367,9 @@ impl Validator {
 
     /// To be called on every tick.
     pub(super) fn tend_epochs(&mut self) {
+        if let Some(halt) = self.lifecycle.poll_dispute(&self.cx) {
+            return self.halt(halt);
+        }
         self.note_epochs();
         self.boundary.tick(&mut self.cx, view!(self));
         self.blocks.executor.forget_changes(&self.cx);

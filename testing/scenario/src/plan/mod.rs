@@ -220,6 +220,7 @@ impl Plan {
             listen: Some(bind),
             moved: self.founders().filter(has_moved).map(|id| (self.name(id), self.address(id))).collect(),
             sources: self.introducers(id).into_iter().map(|id| self.url(id)).collect(),
+            trusted_hash: None,
             link_versions: None,
             api: bind,
             workers: self.scenario.workers,

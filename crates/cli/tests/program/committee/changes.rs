@@ -57,8 +57,8 @@ fn a_chain_of_one_becomes_seven_although_the_newcomers_start_after_the_boundary(
     chain.pay(6, "after.json");
     chain.verifies(&["after.json"]);
 
-    // With an empty disk the founder takes itself for the whole committee.
-    chain.each(0..1, "rm -r v#/data");
+    // On a new machine the founder takes itself for the whole committee.
+    chain.replace_machine(0);
     chain.start(0..1);
     chain.lack_logs(0..1);
     chain.votes_in(1, 1..7);

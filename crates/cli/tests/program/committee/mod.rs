@@ -7,3 +7,4 @@ mod leavers;
 mod operators;
 mod readers;
 mod refusals;
+mod retired;

@@ -26,6 +26,7 @@ fn nor_does_it_after_a_follower_was_refused_on_the_folder() {
     chain.goes_on();
     chain.kill(0..1);
     chain.each(0..1, &format!("cat synced > v#/data/synced && cat anchor > {anchor}"));
+    chain.each(0..1, &format!("rmdir {}/.*.reached-*", chain.folder.anchors().display()));
     let (api, source) = (chain.port(1), chain.port(0));
     let places = format!("--api 127.0.0.1:{api} --sources 127.0.0.1:{source}");
     let files = "--genesis genesis.json --accounts accounts.bin --data-dir v0/data";

@@ -82,3 +82,58 @@ fn a_validator_stops_voting_when_it_sees_that_a_copy_has_voted_for_it() {
         status["lacks_log"] == true && status["phase"] != "voting"
     });
 }
+
+#[test]
+fn init_is_refused_after_a_reboot_and_the_loss_of_the_data_folder() {
+    let mut chain = Chain::launched(1);
+    assert!(chain.running.remove(&0).unwrap().stop(Signal::TERM));
+    chain.reboot(0..1);
+    chain.each(0..1, "rm -r v#/data");
+    chain.folder.fails(&Chain::on(0, "init"), &["has voted on this chain"]);
+}
+
+#[test]
+fn a_backup_that_is_copied_over_both_the_folder_and_the_anchor_does_not_resume() {
+    let mut chain = Chain::launched(1);
+    let anchors = chain.folder.anchors();
+    chain.kill(0..1);
+    chain.back_up(0..1);
+    chain.each(0..1, &format!("cp -a {} anchors", anchors.display()));
+    chain.start(0..1);
+    chain.goes_on();
+    chain.kill(0..1);
+    chain.restore(0..1);
+    chain.each(0..1, &format!("cp -a anchors/. {}", anchors.display()));
+    for _ in 0..2 {
+        chain.start(0..1);
+        chain.await_operators(0..1);
+        chain.kill(0..1);
+    }
+}
+
+/// Had all been confirmed there, the anchors that they left would fork the chain when they came back.
+#[test]
+fn a_folder_from_another_machine_is_confirmed_only_once_that_is_said_to_have_been_left() {
+    let mut chain = Chain::prepare(1);
+    chain.init(0..1);
+    let elsewhere = "echo elsewhere > name && mount --bind name /proc/sys/kernel/hostname";
+    if !super::anchors::start_after(&mut chain, elsewhere) {
+        return;
+    }
+    chain.goes_on();
+    chain.kill(0..1);
+    chain.reboot(0..1);
+    chain.start(0..1);
+    chain.await_operators(0..1);
+    for command in ["confirm", "confirm --left another"] {
+        chain.folder.fails(&Chain::on(0, command), &["--left elsewhere"]);
+    }
+    chain.folder.ok(&Chain::on(0, "confirm --left elsewhere"));
+    chain.goes_on();
+
+    chain.kill(0..1);
+    chain.reboot(0..1);
+    chain.start(0..1);
+    chain.await_operators(0..1);
+    chain.confirm(0..1);
+}

@@ -1,0 +1,89 @@
+//! Retired keys begin the chain anew, to mislead a member that has lost its disk.
+
+use crate::chain::Chain;
+use crate::common::eventually;
+
+const RETIRED: u16 = 0;
+const VICTIM: u16 = 1;
+const HONEST: u16 = 2;
+
+/// The founder with most of the stake has been removed, and runs a chain of its own. The victim has lost its disk, and the honest
+/// member is frozen. Also gives the true epoch's hash.
+fn beside_a_false_chain() -> (Chain, String) {
+    let mut chain = Chain::founded(&[12, 1, 3], 0, "");
+    chain.propose("--remove v0", 0..3);
+    chain.enact();
+    chain.votes_in(1, [VICTIM, HONEST]);
+    let hash = chain.status(HONEST)["epoch_hash"].as_str().unwrap().to_owned();
+    assert!(chain.running.remove(&VICTIM).unwrap().stop(rustix::process::Signal::TERM));
+    chain.kill(RETIRED..VICTIM);
+    chain.freeze(HONEST);
+    chain.replace_machine(RETIRED);
+    chain.each(VICTIM..HONEST, "rm -r v#/data");
+    chain.init(RETIRED..VICTIM);
+    chain.start(RETIRED..VICTIM);
+    chain.votes_in(0, [RETIRED]);
+    (chain, hash)
+}
+
+/// Waits until `ends`, and fails if the victim serves or votes before that.
+#[track_caller]
+fn stands_until(chain: &mut Chain, mut ends: impl FnMut(&mut Chain) -> bool) {
+    eventually("the end of the victim's wait", || {
+        let status = chain.status(VICTIM);
+        assert!(status["serving"] != true && status["phase"] != "voting", "it follows the false chain");
+        ends(chain)
+    });
+}
+
+#[track_caller]
+fn waits_for_the_true_chain(mut chain: Chain, hash: &str) {
+    let began = std::time::Instant::now();
+    chain.start(VICTIM..HONEST);
+    stands_until(&mut chain, |_| began.elapsed().as_secs() >= 5);
+    chain.signal(HONEST, rustix::process::Signal::CONT);
+    chain.votes_in(1, [VICTIM, HONEST]);
+    assert_eq!(chain.status(VICTIM)["epoch_hash"], hash);
+}
+
+#[test]
+fn a_machine_remembers_which_keys_have_retired_when_its_disk_is_lost() {
+    let (chain, hash) = beside_a_false_chain();
+    waits_for_the_true_chain(chain, &hash);
+}
+
+#[test]
+fn a_new_machine_waits_for_its_sources() {
+    let (chain, hash) = beside_a_false_chain();
+    chain.replace_machine(VICTIM);
+    chain.set(VICTIM, &format!("sources = ['127.0.0.1:{}']", chain.port(HONEST)));
+    waits_for_the_true_chain(chain, &hash);
+}
+
+#[test]
+fn a_new_machine_that_is_shown_two_histories_stops_until_a_trusted_hash_decides() {
+    let (mut chain, hash) = beside_a_false_chain();
+    let frozen = chain.running.remove(&HONEST).unwrap();
+    chain.propose("--remove v2", 0..2);
+    chain.enact();
+    chain.running.insert(HONEST, frozen);
+    chain.votes_in(1, [RETIRED]);
+    chain.replace_machine(VICTIM);
+    chain.signal(HONEST, rustix::process::Signal::CONT);
+    chain.votes_in(1, [HONEST]);
+    let stops_for = |chain: &mut Chain, advice| {
+        chain.start(VICTIM..HONEST);
+        stands_until(chain, |it| it.running.get_mut(&VICTIM).unwrap().0.try_wait().unwrap().is_some());
+        assert!(chain.folder.read("1.log").contains(advice));
+    };
+    stops_for(&mut chain, "under `sources`");
+    stops_for(&mut chain, "an earlier start has stopped");
+
+    let [liar, honest] = [RETIRED, HONEST].map(|id| chain.port(id));
+    chain.set(VICTIM, &format!("sources = ['127.0.0.1:{liar}', '127.0.0.1:{honest}']"));
+    stops_for(&mut chain, "set `trusted_hash`");
+    chain.freeze(HONEST);
+    chain.each(VICTIM..HONEST, "rm -r v#/data");
+    chain.set(VICTIM, &format!("trusted_hash = '{hash}'"));
+    waits_for_the_true_chain(chain, &hash);
+}

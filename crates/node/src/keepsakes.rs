@@ -1,0 +1,75 @@
+//! What a validator leaves outside its data folder, to be known when that is lost: that its key has voted, and which epochs have
+//! begun. It does without any that it cannot write.
+
+use std::fs;
+use std::path::{Path, PathBuf};
+use std::sync::Arc;
+
+use tidewater_chain::{Chain, EpochNumber, Hash, ValidatorKeys};
+
+use crate::{Config, files};
+
+/// Root may write them for the usual user, and they hold no secret.
+const MODE: u32 = 0o644;
+
+pub(crate) struct Keepsakes {
+    chain: Arc<Chain>,
+    /// Empty files beside the key and beside the data folder. Unlike the anchor, they outlast a reboot.
+    votes: [PathBuf; 2],
+    /// An epochs file beside the anchor.
+    pub(crate) epochs: PathBuf,
+    has_noted_vote: bool,
+    noted_epoch: EpochNumber,
+}
+
+impl Keepsakes {
+    pub(crate) fn new(chain: &Arc<Chain>, keys: &ValidatorKeys, anchors: &Path, config: &Config) -> Self {
+        let id = Hash::of(&[b"tidewater/keepsakes", &chain.id().0, &keys.link_secret()]);
+        let id = const_hex::encode(&id.0[..8]);
+        Self {
+            chain: chain.clone(),
+            votes: [&config.key, &config.data_dir]
+                .map(|it| it.with_file_name(format!(".tidewater-voted-{id}"))),
+            epochs: anchors.join(format!("epochs-{id}")),
+            has_noted_vote: false,
+            noted_epoch: 0,
+        }
+    }
+
+    /// A file which shows that the key has voted.
+    pub(crate) fn of_vote(&self) -> Option<&PathBuf> {
+        self.votes.iter().find(|path| path.exists())
+    }
+
+    /// The chain as far as it is noted to have begun.
+    pub(crate) fn recall(&self) -> Chain {
+        let chain = self.chain.at_genesis();
+        if self.epochs.is_file() && !fs::read(&self.epochs).is_ok_and(|it| chain.reread_epochs(&it).is_ok()) {
+            tracing::warn!(path = %self.epochs.display(), "the epochs beside the anchor are damaged, and are passed over");
+        }
+        chain
+    }
+
+    /// Writes what is new. Only the holder of the anchor's lock may call it.
+    pub(crate) fn leave(&mut self, has_voted: bool, begun: EpochNumber) {
+        if has_voted && !std::mem::replace(&mut self.has_noted_vote, true) {
+            self.votes.iter().filter(|it| !it.exists()).for_each(|it| drop(files::create(it, &[], MODE)));
+            if self.of_vote().is_none() {
+                tracing::warn!(
+                    "nothing can be written beside the key or the data folder, so only the anchor stops a second `init`"
+                );
+            }
+        }
+        if begun > self.noted_epoch {
+            self.noted_epoch = begun;
+            let proofs = self.chain.epochs().filter_map(|it| it.proof.as_deref()).take(begun as usize);
+            let (bytes, draft) = (self.chain.epochs_file_of(proofs), self.epochs.with_extension("draft"));
+            let _ = fs::remove_file(&draft);
+            if let Err(error) =
+                files::create(&draft, &bytes, MODE).and_then(|()| fs::rename(draft, &self.epochs))
+            {
+                tracing::warn!(%error, path = %self.epochs.display(), "cannot note the epochs beside the anchor");
+            }
+        }
+    }
+}

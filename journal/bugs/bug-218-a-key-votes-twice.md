@@ -1,0 +1,46 @@
+# 218. A key voted twice after a move, a copy, a second `init` or a rollback
+
+**Found** on `3bd97c64` by models that read our limits and our journal, and judged most of each to be a choice.
+
+**How it showed,** on real processes, with three of five keys unless it says otherwise.
+
+| case | before | now |
+|---|---|---|
+| All stop. Three reboot, lose their folders and run `init` | a fork | `init` is refused |
+| `cp -a` puts a backup over the folders and the anchors | a fork | they wait for `confirm` |
+| They move to other machines, are confirmed there, and later go back | a fork | `confirm` is refused there |
+| They go back 35 s later, beside two whose links take 0.7 s | they resumed in old slots, until the late answers came | they revoke their logs first |
+| One of ten is cut off, a copy votes and dies, and the first returns | no double vote could be shown | the same |
+
+**The causes.** Each time the machine knew more than we kept, or a peer knew more than we waited for.
+
+**The fixes.**
+
+- The first vote leaves an empty file beside the key and beside the data folder, and `init` looks for both. We had rejected that because it is not always there. It is there in the likely accident.
+- The name of an empty folder repeats the anchor's position. Copying adds names and removes none.
+- The data folder notes its machine. To fork by going back, with no liar, over 40% must have moved at once, and that takes `confirm`. So `confirm` refuses a folder from another machine, unless `--left` says that the anchor there is gone.
+- A start waits for all its peers, for a sixteenth of its absence and at most 2.2 s. The first 60% may all be behind together.
+- After a gap of six windows a running validator asks for its key's votes. Before, it noticed a copy only if a certificate happened to name it, and never while it awaited a fence.
+- While it hears 80% voting, a log resumes only after 6.6 s with nothing final, so one bad leader no longer calls up a rolled-back one.
+
+**The tests** are the last three of `crates/cli/tests/program/restarts/moves.rs`, and those of `crates/validator/src/lifecycle/tests/copies.rs`.
+
+**What it cost.** A launch or a start after a reboot takes up to 2.2 s more if any peer is silent. Each sync renames a folder. A return from a long cut takes a round of hellos. `confirm` needs `--left` after a change of host name too, as in a new container.
+
+**Options that lost.**
+
+- *Bind the key file to its machine.* After a lost machine, the key, the config and the genesis must be enough to vote again (D354). A copy beside a first that is cut off has exactly those, and hears the same.
+- *Let an anchor lapse.* After a kill of all, starting them must be enough (D7), however late.
+- *Refuse `init`, or distrust its log, once the key's first epoch has begun.* Founders and newcomers may start late (D351, D147), and the chain may need them. And peers that have gone on with the key's votes show those anyway.
+- *The anchor's times.* `cp -a` restores the one, and `chown` moves the other.
+
+**What is left,** and why. In each of these the validator reads and hears just what it would in a case where a promise makes it vote.
+
+| case | looks like |
+|---|---|
+| Keys return to anchors that were said to be gone, and hear nobody who holds their later votes | a kill of all, with the rest left dead (D7, D72) |
+| The same after a rollback of the whole machine or the anchor's device, or after a run of 0.1.0 that left no trace | the same, or a pause |
+| 60% run `init` on new machines, and hear nobody else | a launch (D351) |
+| A copy passes its fence, and the first then hears only peers that have none of its votes | a lost machine (D354), and a cut that has healed (B16) |
+
+The question after a gap holds back timeouts, leading and answers, but not the vote for a block that has been executed. Fetching the gap's blocks takes longer than an answer, unless the network orders them otherwise.

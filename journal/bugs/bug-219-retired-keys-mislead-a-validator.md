@@ -1,0 +1,18 @@
+# 219. Retired keys led a validator with an empty disk onto a false chain
+
+**Found** on `3bd97c64` by models that read our limits and our journal.
+
+**How it showed.** Three founders with 75% were removed, ran `init` again, and began the chain anew. A member that had lost its disk served their chain within a second. It did so with an honest source in its config, for sources were asked only later, and only by one that was unhealthy.
+
+**Cause.** A validator took its bearings from the first 60% of the last committee that it knew.
+
+**The fix.** It first finds the latest epoch that is known to have begun: from a file beside its anchor, from all its sources, and from `trusted_hash`. It neither votes nor serves before that epoch, and ignores those who had left by then, but for blocks that it asks for by hash.
+If it has no log and no source, it hears all the peers that it knows for 2.2 s before it takes any change, and stops if two tell of different histories. That is noted in its folder, for a forged change may by then have unseated the honest one.
+
+**The tests** are in `crates/cli/tests/program/committee/retired.rs`.
+
+**What it cost.** An empty folder after a reboot or a long absence waits until a source answers, so dead sources must be corrected. A silent source delays any such start by nine slots. One Byzantine or retired peer can stop a validator that has no log and no sources, until it is given some. A forged change at a source stops it until it has a trusted hash. One that has followed the chain, and has its log, is stopped by neither.
+
+**Options that lost.** To take no change at all from peers would stop every founder that has lost its disk and has no sources, and gain little, for retired keys need forge no change. To wait for a majority of the sources would wait for ever once most have left.
+
+**What is left.** A validator that has missed the retirement, has no trusted hash, and hears no honest source or peer reads just what it would if those keys still ran the chain. There it must vote (D354, B16). A sleeper that has its log does not wait for dead sources, nor compare its peers' histories, or retired keys could stop any validator that restarts.
