@@ -8,6 +8,7 @@ use tidewater_chain::{Hash, Height, TransferId};
 use tidewater_client::{Client, Error, Watch};
 use tokio::sync::Mutex;
 
+use crate::batch::Batch;
 use crate::calls::Call;
 use crate::chain::Chain;
 use crate::errors::{exception, invalid};
@@ -65,17 +66,8 @@ impl Connection {
         })
     }
 
-    /// Each outcome is a receipt or an exception.
-    fn submit_batch(&self, transfers: Vec<PyRef<'_, Transfer>>) -> Call {
-        let (client, transfers) = (self.0.clone(), Vec::from_iter(transfers.iter().map(|it| it.0)));
-        Call::new(async move {
-            let chain_id = client.chain().id();
-            let convert = |outcome| match outcome {
-                Ok(verified) => Outcome::Paid(Receipt { verified, chain_id }),
-                Err(error) => Outcome::Failed(failed(error)),
-            };
-            Ok(Vec::from_iter(client.submit_batch(&transfers).await.into_iter().map(convert)))
-        })
+    fn batch(&self, in_flight: u32) -> Batch {
+        Batch::new(self.0.clone(), in_flight)
     }
 
     fn receipt(&self, id: &str, expires: Option<Height>) -> PyResult<Call> {
@@ -114,13 +106,6 @@ impl Connection {
         let watch = self.0.watch(Arc::new(list), start);
         Ok(Pages { watch: Arc::new(Mutex::new(watch)), chain_id: self.0.chain().id() })
     }
-}
-
-#[derive(IntoPyObject)]
-#[allow(clippy::large_enum_variant, reason = "nearly all are receipts")]
-enum Outcome {
-    Paid(Receipt),
-    Failed(PyErr),
 }
 
 #[pyclass(module = "tidewater._native", frozen)]

@@ -1,6 +1,7 @@
 //! `tidewater._native`: the Rust client and the chain's checks, for Python. `tidewater/_native.pyi` gives its types.
 #![cfg(feature = "module")]
 
+mod batch;
 mod calls;
 mod chain;
 mod client;
@@ -10,6 +11,8 @@ mod values;
 #[pyo3::pymodule]
 mod _native {
     #[pymodule_export]
+    use crate::batch::Batch;
+    #[pymodule_export]
     use crate::calls::{Call, Mailbox};
     #[pymodule_export]
     use crate::chain::{Chain, SecretKey};
@@ -18,8 +21,6 @@ mod _native {
     #[pymodule_export]
     use crate::values::{Payment, Receipt, Transfer};
 
-    #[pymodule_export]
-    const BATCH_TRANSFERS: usize = tidewater_client::BATCH_TRANSFERS;
     #[pymodule_export]
     const BATCHES_IN_FLIGHT: usize = tidewater_client::BATCHES_IN_FLIGHT;
 }

@@ -1,15 +1,19 @@
 """Cuts a stream of transfers into batches, in bounded memory."""
 
 import asyncio
+import time
 from collections.abc import AsyncGenerator, AsyncIterable, Iterable
 from typing import TypeVar
 
 from . import calls
-from ._native import BATCH_TRANSFERS, BATCHES_IN_FLIGHT, Connection, Receipt, Transfer
+from ._native import BATCHES_IN_FLIGHT, Batch, Connection, Receipt, Transfer
 from .errors import Error
 
 T = TypeVar("T")
 Outcome = tuple[Transfer, Receipt | Error]
+
+# A caller that never awaits keeps the source from finishing a transfer for only so long.
+_TURN_SECONDS = 0.01
 
 
 async def each(items: Iterable[T] | AsyncIterable[T]) -> AsyncGenerator[T, None]:
@@ -24,29 +28,43 @@ async def each(items: Iterable[T] | AsyncIterable[T]) -> AsyncGenerator[T, None]
 async def submit_many(
     connection: Connection, transfers: Iterable[Transfer] | AsyncIterable[Transfer]
 ) -> AsyncGenerator[Outcome, None]:
-    waiting: asyncio.Queue[Transfer] = asyncio.Queue(BATCH_TRANSFERS)
     sent: dict[asyncio.Future[list[Receipt | Error]], list[Transfer]] = {}
-    changed = asyncio.Event()
+    changed, room = asyncio.Event(), asyncio.Event()
 
     async def read() -> None:
+        """A signed transfer is running out of time, so it is sent even if its room has gone meanwhile."""
+        batch: Batch | None = None
+        held: list[Transfer] = []
         async for transfer in each(transfers):
             if not isinstance(transfer, Transfer):
                 raise TypeError(f"expected a Transfer, not {type(transfer).__name__}")
-            await waiting.put(transfer)
-            changed.set()
+            if batch and batch.add(transfer):
+                held.append(transfer)
+            else:
+                batch, held = connection.batch(len(sent)), [transfer]
+                batch.add(transfer)
+                answer = calls.start(batch.submit())
+                answer.add_done_callback(lambda _: changed.set())
+                sent[answer] = held
+                await asyncio.sleep(0)
+            while len(sent) - batch.is_open() >= BATCHES_IN_FLIGHT:
+                room.clear()
+                await room.wait()
+        if batch:
+            batch.close()
 
     reader = asyncio.create_task(read())
     reader.add_done_callback(lambda _: changed.set())
+    turn_began = time.monotonic()
     try:
-        while sent or not waiting.empty() or not reader.done():
-            if not waiting.empty() and len(sent) < BATCHES_IN_FLIGHT:
-                batch = [waiting.get_nowait() for _ in range(waiting.qsize())]
-                answer = calls.start(connection.submit_batch(batch))
-                answer.add_done_callback(lambda _: changed.set())
-                sent[answer] = batch
-            elif done := next((answer for answer in sent if answer.done()), None):
+        while sent or not reader.done():
+            if done := next((answer for answer in sent if answer.done()), None):
+                room.set()
                 for outcome in zip(sent.pop(done), done.result(), strict=True):
                     yield outcome
+                    if time.monotonic() - turn_began > _TURN_SECONDS:
+                        await asyncio.sleep(0)
+                        turn_began = time.monotonic()
             else:
                 changed.clear()
                 await changed.wait()

@@ -2,7 +2,8 @@
 
 import type { Chain } from "./chain.js";
 import { u64 } from "./codec.js";
-import { Deadline, sleep, unlessAborted } from "./deadline.js";
+import { Heartbeats, offerUntilRefused } from "./dead-ends.js";
+import { Deadline, sleep } from "./deadline.js";
 import { DECLINES, ensure, Expired, Problem, Unanswered, type Reason } from "./errors.js";
 import { audit, ensureAncestor } from "./expiry.js";
 import { REFUSALS } from "./failover.js";
@@ -12,13 +13,9 @@ import { checkInclusion, growLevels, pathIn } from "./merkle.js";
 import type { Outages } from "./objections.js";
 import { inTurns } from "./steps.js";
 import { ABRIDGED, type Stretches } from "./stretches.js";
-import type { Tip } from "./tip.js";
+import { ensureReached, type Tip } from "./tip.js";
 import { checkBlock, checkProof, outline } from "./verify.js";
 
-/** A browser sends all of a request before it reads, and the answers to so many wait in the sockets' buffers. */
-const BATCH_TRANSFERS = 1_000;
-/** Of a browser's six connections to a host, this leaves two. */
-const BATCHES_IN_FLIGHT = 4;
 /** The expiry of up to so many transfers is proven one by one, from pages. For more, whole blocks are read once. */
 const MOST_AUDITS = 16;
 
@@ -51,11 +48,10 @@ export class Batch {
     const call = new Deadline(Infinity, signal);
     // A validator that holds a transfer may never say that it has expired.
     const untold = new Deadline(8 * options.patienceMs, call.signal);
-    const offer = (api: Api) => this.#offer(api, () => untold.abort());
-    const hopeful = ["pending", "busy", "expired", ...(options.till ? REFUSALS : [])];
+    const offer = (api: Api, least = 0) => this.#offer(api, least, () => untold.abort());
     let failure: Error;
     await Promise.race([
-      this.tip.validators.ask(offer, call.signal, hopeful),
+      offerUntilRefused(this.tip, offer, call.signal),
       sleep(Infinity, untold.signal).then(() => this.#auditOpen(call.signal)),
     ]).catch((error) => (failure = error));
     call.abort();
@@ -77,10 +73,11 @@ export class Batch {
     if (this.#open.delete(id)) this.#settled.set(id, receipt ?? new Expired(id, this.#reasons.get(id)));
   }
 
-  /** Sends what is open, and succeeds once nothing is. */
-  async #offer(api: Api, onExpired: () => void): Promise<void> {
+  /** Sends what is open, and succeeds once nothing is. The node must have come to the `least` height. */
+  async #offer(api: Api, least: number, onExpired: () => void): Promise<void> {
     const [ids, proofs, refused] = [[...this.#open.keys()], new Map<unknown, FinalityProof>(), new Map<Hash, string>()];
     if (!ids.length) return;
+    const heartbeats = new Heartbeats(api, this.tip.validators.options.patienceMs);
     for await (const line of api.sparing().stream(`/v1/transfers/stream?${ABRIDGED}`, [...this.#open.values()])) {
       if (line.type === "block") {
         if (!proofs.size) await this.tip.refreshEpochsInTime();
@@ -90,6 +87,9 @@ export class Batch {
         );
         this.tip.note(proof.header);
         proofs.set(proof.header.height, proof);
+      } else if (line.type === "heartbeat") {
+        ensureReached(u64.read(line.height), least);
+        await heartbeats.check(u64.read(line.height));
       } else if (line.type === "final") this.#onFinal(line, proofs.get(line.height));
       else if (line.type === "expired" || line.type === "rejected" || line.type === "undecided") {
         const id = line.type === "expired" ? Hash.read(line.id) : ids[u64.read(line.line) - 1];
@@ -163,49 +163,4 @@ export class Batch {
     }
     return proof.header.parent;
   }
-}
-
-/** Gives `settle` the transfers in batches, a few at once, and reads more only as there is room. */
-export async function* inBatches(
-  transfers: Iterable<Transfer> | AsyncIterable<Transfer>,
-  settle: (batch: Transfer[]) => Promise<Outcome[]>,
-  signal: AbortSignal,
-): AsyncGenerator<Outcome, void> {
-  const source = (async function* () {
-    yield* transfers;
-  })();
-  const running: Promise<Outcome[]>[] = [];
-  let [next, isOver, failure] = [undefined as Promise<IteratorResult<Transfer>> | undefined, false, [] as unknown[]];
-  const pull = () => (next ??= source.next().catch((error) => (failure.push(error), { done: true, value: undefined })));
-  /** What the source has ready. A slow one holds back neither what it has given nor earlier outcomes. */
-  const gather = async () => {
-    const [batch, pause] = [[] as Transfer[], sleep(0).then(() => undefined)];
-    while (batch.length < BATCH_TRANSFERS) {
-      const item = await Promise.race([pull(), pause]);
-      if (!item || (isOver = item.done === true)) break;
-      batch.push(item.value);
-      next = undefined;
-    }
-    return batch;
-  };
-  try {
-    while (!isOver || running.length) {
-      const hasRoom = !isOver && running.length < BATCHES_IN_FLIGHT;
-      const awaited = [...running.slice(0, 1), ...(hasRoom ? [pull().then(() => undefined)] : [])];
-      const outcomes = await unlessAborted(Promise.race(awaited), signal);
-      if (outcomes) {
-        void running.shift();
-        yield* outcomes;
-      } else {
-        const settled = settle(await gather());
-        // It is awaited in its turn.
-        settled.catch(() => {});
-        running.push(settled);
-      }
-    }
-  } finally {
-    void source.return();
-  }
-  // What the source gave before it failed has had its outcomes.
-  if (failure.length) throw failure[0];
 }

@@ -142,6 +142,12 @@ export class Tip {
     }
   }
 
+  /** As many transfers as blocks carry in a quarter of the life that `expiry` gives. */
+  get mostInFlight(): number {
+    const limits = [this.chain.epochAt(this.#header?.slot ?? 0), this.chain.epochs.at(-1)!];
+    return (Math.min(...limits.map((it) => it.parameters.block_transfers)) * this.#validity(0)) / 4;
+  }
+
   /** The last height for a transfer that is signed now. */
   async expiry(signal?: AbortSignal): Promise<number> {
     const { sightings, isMajority } = await this.refresh(signal);

@@ -64,7 +64,7 @@ impl Client {
     }
 
     /// Raises the floor to the height of a read barrier. It takes a proof, or a liar could name a height that is yet to come.
-    async fn pass_barrier(&self, validator: &Endpoint) -> Result<(), Fault> {
+    pub(crate) async fn pass_barrier(&self, validator: &Endpoint) -> Result<(), Fault> {
         self.serving(validator).await?;
         self.reach(validator, self.barrier(validator).await?).await.map(drop)
     }

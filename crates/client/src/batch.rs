@@ -2,14 +2,13 @@
 
 use std::collections::{BTreeMap, BTreeSet, HashMap};
 
-use futures_util::{Stream, StreamExt, stream};
 use parking_lot::Mutex;
 use tidewater_api::{Code, Rejection, StreamEvent};
 use tidewater_chain::{Height, Receipt, Transfer, TransferId};
 use tokio::time::{sleep, timeout};
 
 use crate::failover::{Heard, until};
-use crate::{Client, Endpoint, Error, Fault, Receipts, Timing};
+use crate::{Client, Endpoint, Error, Fault, Heartbeats, Receipts, Timing};
 
 /// So many transfers are a good size for [`Client::submit_batch`].
 pub const BATCH_TRANSFERS: usize = 4096;
@@ -52,20 +51,6 @@ impl Progress {
 }
 
 impl Client {
-    /// [`Self::submit`] for any number of transfers, in bounded memory. Each comes back with its outcome, in no fixed order.
-    ///
-    /// `transfers` is read only as there is room, so sign and save them as they are asked for, and they will not expire waiting.
-    pub fn submit_many(
-        &self,
-        transfers: impl Stream<Item = Transfer>,
-    ) -> impl Stream<Item = (Transfer, Result<Receipt, Error>)> {
-        let submit = move |batch: Vec<Transfer>| async move {
-            let outcomes = self.submit_batch(&batch).await;
-            stream::iter(batch.into_iter().zip(outcomes))
-        };
-        transfers.ready_chunks(BATCH_TRANSFERS).map(submit).buffer_unordered(BATCHES_IN_FLIGHT).flatten()
-    }
-
     /// [`Self::submit`] for a few thousand transfers, in one request. The outcomes are in the same order.
     ///
     /// Equal payments are one transfer, and get the same outcome. There is no promise of order, or of all or nothing.
@@ -83,12 +68,11 @@ impl Client {
             let _ = timeout(self.timing.request, said).await;
             self.audit_open(&progress).await;
         };
-        let refusal = until(&heard, |heard| self.roster.all_in(heard) && is_refusal(heard));
+        let offer = |validator, least| self.offer(validator, least, &progress);
         tokio::select! {
             biased;
-            () = self.roster.insist(&timing, |validator| self.offer(validator, &progress), &heard) => {}
+            _ = self.offer_until_refused(&timing, offer, &heard, is_refusal) => {}
             () = expiry => {}
-            () = refusal, if !self.at_till => {}
             () = sleep(self.timing.submit) => {}
         }
         let Progress { settled, declined, .. } = progress.into_inner();
@@ -105,13 +89,21 @@ impl Client {
         ids.into_iter().zip(checks).map(outcome).collect()
     }
 
-    /// Sends `validator` what is open, and succeeds once nothing is.
-    async fn offer(&self, validator: &Endpoint, progress: &Mutex<Progress>) -> Result<(), Fault> {
+    /// Sends `validator` what is open, and succeeds once nothing is. It must have come to the `least` height.
+    async fn offer(
+        &self,
+        validator: &Endpoint,
+        least: Option<Height>,
+        progress: &Mutex<Progress>,
+    ) -> Result<(), Fault> {
         let (ids, sent): (Vec<TransferId>, Vec<Transfer>) = progress.lock().open.iter().unzip();
         if sent.is_empty() {
             return Ok(());
         }
-        let mut events = validator.submit_batch(&sent).await?;
+        // A copy is costly, but a till's transfers would expire before a silent node is given up.
+        let open = || validator.open_batch(&sent);
+        let (mut events, mut link) = if self.at_till { self.hedge(open).await } else { open().await }?;
+        let mut heartbeats = Heartbeats::new(validator, self.timing.patience);
         let (mut receipts, mut codes) = (Receipts::new(self.verifier.clone()), HashMap::new());
         let (client, mut is_surveyed) = (self.for_stream(), false);
         while let Some(event) = events.next().await? {
@@ -144,7 +136,14 @@ impl Client {
                         progress.lock().declined.insert(id, (validator.to_string(), code));
                     }
                 }
-                StreamEvent::Expired { .. } | StreamEvent::Heartbeat { .. } => {}
+                StreamEvent::Expired { .. } => {}
+                StreamEvent::Heartbeat { height } => {
+                    let verdict = match least {
+                        Some(wanted) if height < wanted => Err(Fault::Behind { height, wanted }),
+                        _ => heartbeats.check(height).await,
+                    };
+                    verdict.inspect_err(|_| link.abandon())?;
+                }
             }
             if progress.lock().open.is_empty() {
                 break;

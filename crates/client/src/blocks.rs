@@ -7,7 +7,7 @@ use futures_util::stream::{self, BoxStream};
 use tidewater_api::FinalBlock;
 use tidewater_chain::{Batch, Block, BlockId, Body, FinalityProof, Height, ProofError, Receipt, Verifier};
 
-use crate::failover::{RETRY_PAUSE, Roster};
+use crate::failover::Roster;
 use crate::reader::within;
 use crate::{Client, Endpoint, Error, Fault, Frames, Stretches};
 
@@ -110,7 +110,7 @@ impl Follower {
         let (wanted, mut ahead) = (*height, None);
         let answer = {
             let question = |validator| block_from(client, validator, source.take(), wanted, *parent);
-            let mut answer = pin!(roster.ask(&client.timing, question));
+            let mut answer = pin!(roster.ask_or_pause(&client.timing, question));
             loop {
                 tokio::select! {
                     biased;
@@ -123,13 +123,7 @@ impl Follower {
                 }
             }
         };
-        let (block, frames) = match answer {
-            Ok(answer) => answer,
-            Err(faults) => {
-                tokio::time::sleep(RETRY_PAUSE).await;
-                return Err(Error::Unanswered(faults));
-            }
-        };
+        let (block, frames) = answer.map_err(Error::Unanswered)?;
         match ahead {
             Some(place) if place != roster.preferred() => roster.prefer(place),
             _ => *source = Some(frames),

@@ -12,7 +12,7 @@ use tidewater_api::Code;
 use tidewater_chain::{FinalityProof, Header, Height};
 use tokio::time::{Instant, sleep, timeout};
 
-use crate::failover::pause_after;
+use crate::backoff::pause_after;
 use crate::location::Location;
 use crate::{CachingVerifier, Client, Endpoint, Epochs, Fault, Stretches, Timing};
 

@@ -9,6 +9,7 @@ use http_body_util::{BodyExt, Full, Limited};
 use hyper::Method;
 use hyper::body::Incoming;
 use hyper::header::{ACCEPT, CONTENT_TYPE};
+use hyper::http::request::Builder;
 use serde::de::DeserializeOwned;
 use tidewater_api::{
     Account, BINARY, Barrier, EpochsPage, Event, EvidenceList, FinalBlock, Leaps, NDJSON, Position, Problem,
@@ -21,7 +22,7 @@ use tidewater_chain::{
 use tokio::time::timeout;
 
 use crate::location::Location;
-use crate::transport::{Outgoing, Pool};
+use crate::transport::{Link, Outgoing, Pool};
 use crate::{BadUrl, Fault, Frames, Lines, Submitter, within};
 
 const JSON: &str = "application/json";
@@ -85,7 +86,7 @@ impl Endpoint {
     }
 
     /// The same validator, asked with `min_height`: it waits a moment for that height, or else says `catching_up`. Only balances,
-    /// statements, and look-ups of a transfer, a slot or a block take that. With 0 it answers however old its last block is.
+    /// statements, a single submission, and look-ups of a transfer, a slot or a block take that. With 0 it answers however old its last block is.
     pub fn since(self, min_height: Height) -> Self {
         Self { min_height: Some(min_height), ..self }
     }
@@ -113,7 +114,16 @@ impl Endpoint {
 
     /// How the validator is doing.
     pub async fn status(&self) -> Result<Status, Fault> {
-        self.get("/v1/status").await
+        self.status_leaving_if(|status| !status.serving).await
+    }
+
+    /// The same. If it shows a dead end, the next request may go to another node.
+    pub(crate) async fn status_leaving_if(
+        &self,
+        is_dead_end: impl Fn(&Status) -> bool,
+    ) -> Result<Status, Fault> {
+        let request = self.location.request(Method::GET, "/v1/status").header(ACCEPT, JSON);
+        parse_leaving_if(self.exchange(request, Outgoing::default()).await?, is_dead_end).await
     }
 
     /// Passes a read barrier: no block that was final before the call is above the answer, and the node has come so far.
@@ -244,8 +254,9 @@ impl Endpoint {
         let mut json = Vec::new();
         tidewater_api::write_line(transfer, &mut json);
         let path = self.with_proof(format!("/v1/transfers?wait_ms={}", wait.as_millis()));
-        let request = self.location.request(Method::POST, &path);
-        parse(self.send(request.header(CONTENT_TYPE, JSON), Full::from(json).boxed()).await?).await
+        let request = self.location.request(Method::POST, &self.with_min_height(&path));
+        let answer = self.exchange(request.header(CONTENT_TYPE, JSON), Full::from(json).boxed()).await?;
+        parse_leaving_if(answer, |it| matches!(it, TransferStatus::Pending { .. }) && !wait.is_zero()).await
     }
 
     /// Hands the validator an approved proposal.
@@ -262,18 +273,30 @@ impl Endpoint {
     /// Opens a full-duplex stream: transfers go in, and their outcomes come out as they happen.
     pub async fn submit_stream(&self) -> Result<(Submitter, Lines<StreamEvent>), Fault> {
         let (submitter, body) = Submitter::new();
-        Ok((submitter, self.submit_lines(body).await?))
+        Ok((submitter, self.submit_lines(body).await?.0))
     }
 
     /// Submits `transfers` in one finite request, which passes a proxy that holds back a stream. The answer ends once each has
     /// its outcome.
     pub async fn submit_batch(&self, transfers: &[Transfer]) -> Result<Lines<StreamEvent>, Fault> {
+        Ok(self.open_batch(transfers).await?.0)
+    }
+
+    pub(crate) async fn open_batch(
+        &self,
+        transfers: &[Transfer],
+    ) -> Result<(Lines<StreamEvent>, Link), Fault> {
         self.submit_lines(Full::new(crate::stream::lines(transfers)).boxed()).await
     }
 
-    async fn submit_lines(&self, body: Outgoing) -> Result<Lines<StreamEvent>, Fault> {
+    async fn submit_lines(&self, body: Outgoing) -> Result<(Lines<StreamEvent>, Link), Fault> {
         let request = self.location.request(Method::POST, &self.with_proof("/v1/transfers/stream".into()));
-        self.send(request.header(CONTENT_TYPE, NDJSON), body).await.map(Lines::new)
+        let (answers, link) = self.exchange(request.header(CONTENT_TYPE, NDJSON), body).await?;
+        Ok((Lines::new(answers), link))
+    }
+
+    fn with_min_height(&self, path: &str) -> String {
+        self.min_height.map_or_else(|| path.to_owned(), |least| with_parameter(path, "min_height", least))
     }
 
     fn with_proof(&self, path: String) -> String {
@@ -293,16 +316,20 @@ impl Endpoint {
     }
 
     async fn open(&self, path: &str, accept: &str) -> Result<Incoming, Fault> {
-        let path =
-            if let Some(least) = self.min_height { &with_parameter(path, "min_height", least) } else { path };
+        let path = &self.with_min_height(path);
         self.send(self.location.request(Method::GET, path).header(ACCEPT, accept), Outgoing::default()).await
     }
 
-    async fn send(&self, request: hyper::http::request::Builder, body: Outgoing) -> Result<Incoming, Fault> {
+    async fn send(&self, request: Builder, body: Outgoing) -> Result<Incoming, Fault> {
+        Ok(self.exchange(request, body).await?.0)
+    }
+
+    async fn exchange(&self, request: Builder, body: Outgoing) -> Result<(Incoming, Link), Fault> {
         let request = request.body(body).map_err(Fault::unreachable)?;
-        let (head, body) = self.http.send(request).await?.into_parts();
+        let (response, link) = self.http.send(request).await?;
+        let (head, body) = response.into_parts();
         if head.status.is_success() {
-            return Ok(body);
+            return Ok((body, link));
         }
         let problem = serde_json::from_slice::<Problem>(&collect(body).await?);
         Err(problem.map_or_else(|_| Fault::of_proxy(head.status), Fault::from))
@@ -320,4 +347,15 @@ async fn collect(body: Incoming) -> Result<Bytes, Fault> {
 
 async fn parse<T: DeserializeOwned>(body: Incoming) -> Result<T, Fault> {
     serde_json::from_slice(&collect(body).await?).map_err(Fault::bad_json)
+}
+
+async fn parse_leaving_if<T: DeserializeOwned>(
+    (body, mut link): (Incoming, Link),
+    is_dead_end: impl Fn(&T) -> bool,
+) -> Result<T, Fault> {
+    let answer = parse(body).await?;
+    if is_dead_end(&answer) {
+        link.abandon();
+    }
+    Ok(answer)
 }

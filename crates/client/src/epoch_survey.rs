@@ -6,7 +6,7 @@ use tidewater_api::Code;
 use tokio::sync::watch;
 use tokio::time::{Instant, sleep, timeout};
 
-use crate::failover::pause_after;
+use crate::backoff::pause_after;
 use crate::{Client, Endpoint, Error, Fault};
 
 #[derive(Debug)]

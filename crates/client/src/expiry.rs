@@ -46,8 +46,10 @@ impl Client {
         // Its own, so that a validator cannot get the next payment by being quick with a block.
         let roster = self.roster.fork();
         let last_header = async |validator: &Endpoint| {
-            let mut frames = self.timing.persist(|| Stretches::blocks(validator, expires, false)).await?;
-            let proof = frames.next(self.timing.request).await?.ok_or(Fault::Absent)?.proof;
+            let first_frame = || async {
+                Stretches::blocks(validator, expires, false).await?.next(self.timing.request).await
+            };
+            let proof = self.hedge(first_frame).await?.ok_or(Fault::Absent)?.proof;
             // It has just answered, and the next in turn may be silent.
             Ok((self.check_header(validator, proof, expires).await?.header, roster.fork_at(validator)))
         };

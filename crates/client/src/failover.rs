@@ -9,10 +9,13 @@ use std::time::Duration;
 use futures_util::future::OptionFuture;
 use futures_util::stream::FuturesUnordered;
 use futures_util::{FutureExt, StreamExt};
+use parking_lot::Mutex;
 use tidewater_chain::Chain;
 use tokio::sync::watch;
 use tokio::time::{Instant, sleep, timeout, timeout_at};
 
+use crate::backoff::{RETRY_PAUSE, RetryQueue, backoff, pause_after};
+use crate::retries::{TRIES, may_be_one_nodes};
 use crate::{Endpoint, Error, Fault, Stretches, Timing};
 
 /// Each validator's address, and what went wrong there.
@@ -21,19 +24,20 @@ pub(crate) type Faults = Vec<(String, Fault)>;
 /// By its place, the last thing that went wrong at each validator that has failed.
 pub(crate) type Heard = watch::Sender<BTreeMap<usize, Fault>>;
 
-/// The least pause before a validator that has failed is asked again.
-pub(crate) const RETRY_PAUSE: Duration = Duration::from_millis(200);
-
-/// A validator's word on how long to stay away counts up to this.
-const MAX_RETRY_AFTER: Duration = Duration::from_secs(2);
-
-/// A refusal may be a block out of date, but most stand.
-const REFUSAL_PAUSE: Duration = Duration::from_secs(1);
+/// The pause before a URL is asked again, and whether a turn in its [`RetryQueue`] follows.
+enum Retry {
+    After(Duration),
+    Queued(Duration),
+}
 
 /// The validators that a client may ask.
 #[derive(Debug)]
 pub(crate) struct Roster {
     endpoints: Vec<Endpoint>,
+    /// One for each, which forks share.
+    queues: Arc<[RetryQueue]>,
+    /// Since when a stream has found all of them dead or behind.
+    down_since: Mutex<Option<Instant>>,
     /// The one that is asked first: that which answered last, or the next if that was slow.
     preferred: AtomicUsize,
     /// Whether that is still only the first on the list.
@@ -48,6 +52,8 @@ impl Roster {
     pub(crate) fn new(chain: Arc<Chain>, endpoints: Vec<Endpoint>) -> Self {
         Self {
             chain,
+            queues: endpoints.iter().map(|_| RetryQueue::new()).collect(),
+            down_since: None.into(),
             endpoints: endpoints.into_iter().map(Endpoint::abridged).collect(),
             preferred: AtomicUsize::new(0),
             is_untried: true.into(),
@@ -59,6 +65,8 @@ impl Roster {
     pub(crate) fn fork(&self) -> Self {
         Self {
             endpoints: self.endpoints.clone(),
+            queues: self.queues.clone(),
+            down_since: None.into(),
             preferred: self.preferred().into(),
             is_untried: false.into(),
             stretches: self.stretches.clone(),
@@ -129,6 +137,7 @@ impl Roster {
             match timeout(timing.patience, asked.next()).await {
                 Ok(Some((place, Ok(answer)))) => {
                     self.prefer(place);
+                    self.queues[place].on_answer();
                     return Ok(answer);
                 }
                 Ok(Some((place, Err(fault)))) => faults.push((self.endpoints[place].to_string(), fault)),
@@ -136,6 +145,25 @@ impl Roster {
                 Err(_slow) => {}
             }
         }
+    }
+
+    /// Like [`Self::ask`] for a stream, whose reader may call again at once. So it pauses before it fails.
+    pub(crate) async fn ask_or_pause<'a, T, F: Future<Output = Result<T, Fault>>>(
+        &'a self,
+        timing: &Timing,
+        question: impl FnMut(&'a Endpoint) -> F,
+    ) -> Result<T, Faults> {
+        let answer = self.ask(timing, question).await;
+        let since = self.down_since.lock().take().unwrap_or_else(Instant::now);
+        match (&answer, self.queues.get(self.preferred())) {
+            (Ok(_), _) => {}
+            (Err(faults), Some(queue)) if faults.iter().all(|it| may_be_one_nodes(&it.1)) => {
+                *self.down_since.lock() = Some(since);
+                queue.wait(backoff(since.elapsed())).await;
+            }
+            (Err(_), _) => sleep(RETRY_PAUSE).await,
+        }
+        answer
     }
 
     /// Like [`Self::ask`], but it never gives up. A validator that fails is asked again after a pause, whatever the others
@@ -150,8 +178,13 @@ impl Roster {
         question: impl Fn(&'a Endpoint) -> F,
         heard: &Heard,
     ) -> T {
-        let ask = |place, pause| self.ask_after(pause, place, timing, &question);
+        let ask = |place, retry: Option<Retry>| {
+            let question = &question;
+            OptionFuture::from(retry.map(|it| self.wait_for(it, place)))
+                .then(move |_| self.ask_after(None, place, timing, question))
+        };
         let (mut waiting, mut asked) = (self.in_turn(), FuturesUnordered::new());
+        let mut outages = vec![None; self.len()];
         let (first, slow_at) = (self.preferred(), Instant::now() + timing.patience);
         loop {
             let newest = waiting.next().map(|(place, _)| place);
@@ -169,16 +202,40 @@ impl Roster {
                         } else if Instant::now() >= slow_at {
                             self.prefer((first + 1) % self.endpoints.len());
                         }
+                        self.queues[place].on_answer();
                         return answer;
                     }
                     Err(fault) => fault,
                 };
-                asked.push(ask(place, Some(pause_after(&fault))));
+                asked.push(ask(place, Some(self.retry_after(&fault, &mut outages[place]))));
                 heard.send_modify(|heard| drop(heard.insert(place, fault)));
                 if newest == Some(place) {
                     break;
                 }
             }
+        }
+    }
+
+    /// An `outage` is since when, and how often in a row, one call has found one URL dead or behind.
+    fn retry_after(&self, fault: &Fault, outage: &mut Option<(Instant, usize)>) -> Retry {
+        let (since, failures) = outage.take().unwrap_or((Instant::now(), 0));
+        if !may_be_one_nodes(fault) {
+            return Retry::After(pause_after(fault));
+        }
+        *outage = Some((since, failures + 1));
+        // With no second URL to turn to, the only other nodes are those behind this one.
+        let is_at_once = self.len() == 1 && failures + 1 < TRIES;
+        Retry::Queued(if is_at_once {
+            Duration::ZERO
+        } else {
+            pause_after(fault).max(backoff(since.elapsed()))
+        })
+    }
+
+    async fn wait_for(&self, retry: Retry, place: usize) {
+        match retry {
+            Retry::After(pause) => sleep(pause).await,
+            Retry::Queued(pause) => self.queues[place].wait(pause).await,
         }
     }
 
@@ -296,14 +353,6 @@ impl Roster {
 
 pub(crate) async fn until(heard: &Heard, holds: impl FnMut(&BTreeMap<usize, Fault>) -> bool) {
     heard.subscribe().wait_for(holds).await.map(drop).expect("the sender is borrowed here")
-}
-
-pub(crate) fn pause_after(fault: &Fault) -> Duration {
-    match fault {
-        Fault::Refused { retry_after: Some(asked), .. } => (*asked).clamp(RETRY_PAUSE, MAX_RETRY_AFTER),
-        Fault::Refused { code, .. } if !code.is_transient() => REFUSAL_PAUSE,
-        _ => RETRY_PAUSE,
-    }
 }
 
 /// `None` if no validator had the thing and at least one said so.

@@ -37,11 +37,13 @@
 //! [`Endpoint`] is the layer below: one validator, and no checks. It also opens the full-duplex stream for
 //! submitting in bulk, whose answers [`Receipts`] checks.
 
+mod backoff;
 mod balances;
 mod batch;
 mod blocks;
 mod client;
 mod cross_check;
+mod dead_ends;
 mod endpoint;
 mod epoch_survey;
 mod epochs;
@@ -52,6 +54,7 @@ mod heights;
 mod location;
 mod memory;
 mod periods;
+mod pipeline;
 mod reader;
 mod receipts;
 mod reference;
@@ -67,10 +70,12 @@ mod verifier;
 mod watch;
 mod webhook;
 
+pub use backoff::backoff;
 pub use batch::{BATCH_TRANSFERS, BATCHES_IN_FLIGHT};
 pub use blocks::{Blocks, ProvenBlock, check_proof};
 pub use client::{Client, Timing};
 pub use cross_check::{CrossCheck, Outages};
+pub use dead_ends::Heartbeats;
 pub use endpoint::Endpoint;
 pub use epochs::Epochs;
 pub use error::{Error, Fault};

@@ -6,10 +6,10 @@ use tidewater_api::Code;
 use tidewater_chain::Height;
 use tokio::time::timeout;
 
-use crate::{Endpoint, Fault, Timing};
+use crate::{Client, Endpoint, Fault, Timing};
 
 /// How often one request is made at one URL.
-const TRIES: usize = 3;
+pub(crate) const TRIES: usize = 3;
 
 impl Timing {
     /// Makes a small `request` until it is answered, a few times at most: again at once if the node is dead or behind, and
@@ -18,10 +18,19 @@ impl Timing {
         &self,
         request: impl Fn() -> F,
     ) -> Result<T, Fault> {
+        self.repeat(true, request).await
+    }
+
+    async fn repeat<T, F: Future<Output = Result<T, Fault>>>(
+        &self,
+        after_failure: bool,
+        request: impl Fn() -> F,
+    ) -> Result<T, Fault> {
         let (mut untried, mut open) = (0..TRIES, FuturesUnordered::new());
         loop {
             open.extend(untried.next().map(|_| request()));
             match timeout(self.patience, open.select_next_some()).await {
+                Ok(answer) if !after_failure && open.is_empty() => return answer,
                 Ok(Err(fault)) if may_be_one_nodes(&fault) && untried.len() + open.len() > 0 => {}
                 Ok(Err(fault)) if fault.code() == Some(Code::Busy) && !open.is_empty() => untried = 0..0,
                 Ok(answer) => return answer,
@@ -39,8 +48,19 @@ impl Timing {
     }
 }
 
+impl Client {
+    /// For a `request` whose caller tries again after a failure. With no second URL to turn to, it is repeated beside a silent one,
+    /// for the only other nodes are those behind this URL.
+    pub(crate) async fn hedge<T, F: Future<Output = Result<T, Fault>>>(
+        &self,
+        request: impl Fn() -> F,
+    ) -> Result<T, Fault> {
+        if self.roster.len() == 1 { self.timing.repeat(false, request).await } else { request().await }
+    }
+}
+
 /// Not `busy`, which asks for a pause.
-fn may_be_one_nodes(fault: &Fault) -> bool {
+pub(crate) fn may_be_one_nodes(fault: &Fault) -> bool {
     matches!(fault, Fault::Unreachable(_) | Fault::Outdated)
         || fault.code().is_some_and(|it| it.status() >= 500)
 }

@@ -14,7 +14,7 @@ use tidewater_api::{Code, FinalBlock};
 use tidewater_chain::{FinalityProof, Header, Height, ProofError, Verifier};
 use tokio::time::{sleep, timeout};
 
-use crate::failover::RETRY_PAUSE;
+use crate::backoff::RETRY_PAUSE;
 use crate::location::Location;
 use crate::{Endpoint, Fault, Frames, check_proof};
 

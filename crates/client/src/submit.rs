@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::time::Duration;
 
-use tidewater_api::Code;
+use tidewater_api::{Code, TransferStatus};
 use tidewater_chain::{AccountKey, Address, Height, Payment, Receipt, Reference, Transfer, Verifier};
 use tokio::time::{sleep, timeout};
 
@@ -51,8 +51,6 @@ impl Client {
 
     /// The `expires` that [`Self::sign`] would choose now. One serves for a whole batch.
     pub async fn expiry(&self) -> Result<Height, Error> {
-        let validity =
-            if self.at_till { self.blocks_in(TILL_VALIDITY).max(LEAST_TILL_BLOCKS) } else { VALIDITY_BLOCKS };
         let mut height = std::pin::pin!(self.likely_height(false));
         let height = match timeout(self.timing.patience / 2, &mut height).await {
             Ok(height) => height,
@@ -64,8 +62,19 @@ impl Client {
                 height.await
             }
         };
-        let wanted = height? + validity;
-        Ok(wanted.min(self.floor.get() + self.chain().replay_window() * 3 / 4))
+        let wanted = height? + self.validity();
+        Ok(wanted.min(self.floor.get() + self.longest_validity()))
+    }
+
+    /// How many blocks a transfer that is signed here lives.
+    pub(crate) fn validity(&self) -> Height {
+        let wanted =
+            if self.at_till { self.blocks_in(TILL_VALIDITY).max(LEAST_TILL_BLOCKS) } else { VALIDITY_BLOCKS };
+        wanted.min(self.longest_validity())
+    }
+
+    fn longest_validity(&self) -> Height {
+        self.chain().replay_window() * 3 / 4
     }
 
     /// The most that a transfer which is signed now costs its sender, besides the amount. The issuer pays nothing.
@@ -112,10 +121,8 @@ impl Client {
         self.check(transfer)?;
         let (id, expires) = (transfer.id(&self.chain().id()), transfer.payment.expires);
         let (heard, taken) = (Heard::default(), AtomicBool::new(false));
-        let offer = async |validator: &Endpoint| {
-            let send = || validator.submit(transfer, self.timing.request / 2);
-            // With no second URL to turn to, the only other nodes are those behind this one.
-            let answer = if self.roster.len() == 1 { self.timing.persist(send).await } else { send().await };
+        let offer = async |validator: &Endpoint, least| {
+            let answer = self.hedge(|| self.send(validator, transfer, least)).await;
             if let Err(Fault::Refused { code, .. }) = answer
                 && Code::DECLINES.contains(&code)
             {
@@ -135,16 +142,32 @@ impl Client {
             self.await_audit(id, expires).await
         };
         // Once some validator holds the transfer, another's "insufficient funds" settles nothing.
-        let refusal =
-            until(&heard, |heard| self.roster.all_in(heard) && !taken.load(Relaxed) && is_refusal(heard));
-        tokio::select! {
+        let is_over = |heard: &_| !taken.load(Relaxed) && is_refusal(heard);
+        let receipt = tokio::select! {
             biased;
-            receipt = self.roster.insist(&self.timing, &offer, &heard) => return Ok(receipt),
+            receipt = self.offer_until_refused(&self.timing, &offer, &heard, is_over) => receipt,
             found = expiry => return found.ok_or(Error::Expired(expires)),
-            () = refusal, if !self.at_till => {}
-            () = sleep(self.timing.submit) => {}
+            () = sleep(self.timing.submit) => None,
+        };
+        receipt.ok_or_else(|| Error::Undecided { id, faults: self.roster.faults(&heard) })
+    }
+
+    /// Only a node that has come to the `least` height judges the transfer.
+    async fn send(
+        &self,
+        node: &Endpoint,
+        transfer: &Transfer,
+        least: Option<Height>,
+    ) -> Result<TransferStatus, Fault> {
+        let wait = self.timing.request / 2;
+        if let Some(least) = least {
+            match node.clone().since(least).submit(transfer, wait).await {
+                // A node of 0.2.0 takes no `min_height` here.
+                Err(fault) if fault.code() == Some(Code::Malformed) => {}
+                answer => return answer,
+            }
         }
-        Err(Error::Undecided { id, faults: self.roster.faults(&heard) })
+        node.submit(transfer, wait).await
     }
 }
 

@@ -1,6 +1,7 @@
 //! Connections to one URL: plain, or with TLS to a proxy.
 
 use std::convert::Infallible;
+use std::net::IpAddr;
 use std::sync::{Arc, LazyLock};
 use std::time::Duration;
 
@@ -11,7 +12,7 @@ use hyper::header::{HeaderValue, USER_AGENT};
 use hyper::{Request, Response};
 use hyper_rustls::HttpsConnector;
 use hyper_util::client::legacy::Client;
-use hyper_util::client::legacy::connect::{HttpConnector, HttpInfo, capture_connection};
+use hyper_util::client::legacy::connect::{CaptureConnection, HttpConnector, HttpInfo, capture_connection};
 use hyper_util::rt::{TokioExecutor, TokioTimer};
 use rustls::{ClientConfig, RootCertStore};
 
@@ -56,22 +57,45 @@ impl Pool {
         Self { http, resolver }
     }
 
-    /// A connection that brings a server's error is not used again, for a new one may lead to another node.
-    pub(crate) async fn send(&self, mut request: Request<Outgoing>) -> Result<Response<Incoming>, Fault> {
+    /// A connection that brings a server's error is abandoned.
+    pub(crate) async fn send(
+        &self,
+        mut request: Request<Outgoing>,
+    ) -> Result<(Response<Incoming>, Link), Fault> {
         // Common firewall rules refuse a request that has none.
         request
             .headers_mut()
             .insert(USER_AGENT, HeaderValue::from_static(concat!("tidewater/", env!("CARGO_PKG_VERSION"))));
         let connection = capture_connection(&mut request);
         let response = self.http.request(request).await.map_err(Fault::unreachable)?;
-        let is_answer = !response.status().is_server_error();
-        if let Some(ends) = response.extensions().get::<HttpInfo>() {
-            self.resolver.on_response(ends.remote_addr().ip(), is_answer);
+        let peer = response.extensions().get::<HttpInfo>().map(|ends| ends.remote_addr().ip());
+        let mut link = Link { connection, peer, resolver: self.resolver.clone(), is_abandoned: false };
+        if response.status().is_server_error() {
+            link.abandon();
         }
-        if !is_answer && let Some(connection) = &*connection.connection_metadata() {
-            connection.poison();
-        }
-        Ok(response)
+        Ok((response, link))
+    }
+}
+
+/// The connection that has brought a response. Keep it until that is judged, for a 200 can come from a dead end too.
+pub(crate) struct Link {
+    connection: CaptureConnection,
+    peer: Option<IpAddr>,
+    resolver: Resolver,
+    is_abandoned: bool,
+}
+
+impl Link {
+    /// It is not used again, for a new one may lead to another node.
+    pub(crate) fn abandon(&mut self) {
+        self.is_abandoned = true;
+        self.connection.connection_metadata().iter().for_each(|it| it.poison());
+    }
+}
+
+impl Drop for Link {
+    fn drop(&mut self) {
+        self.peer.into_iter().for_each(|peer| self.resolver.on_response(peer, !self.is_abandoned));
     }
 }
 

@@ -8,7 +8,6 @@ use futures_util::stream::{self, BoxStream};
 use tidewater_api::{Code, Position, WatchPage, Watchlist};
 use tidewater_chain::{Height, Verifier};
 
-use crate::failover::RETRY_PAUSE;
 use crate::reader::within;
 use crate::{Client, Endpoint, Error, Fault, Lines, Timing};
 
@@ -48,15 +47,12 @@ impl Client {
         let next_page = |(client, list, from, mut open): (Self, Arc<Watchlist>, Position, Option<_>)| async move {
             let timing = Timing { request: client.timing.request + UPLOAD_TIME, ..client.timing };
             let question = |follower| client.watched_page(follower, open.take(), &list, from);
-            Some(match client.roster.ask(&timing, question).await {
+            Some(match client.roster.ask_or_pause(&timing, question).await {
                 Ok((page, open)) => {
                     let next = page.next;
                     (Ok(page), (client.clone(), list, next, client.unless_lagging(open)))
                 }
-                Err(faults) => {
-                    tokio::time::sleep(RETRY_PAUSE).await;
-                    (Err(Error::Unanswered(faults)), (client, list, from, None))
-                }
+                Err(faults) => (Err(Error::Unanswered(faults)), (client, list, from, None)),
             })
         };
         Watch(stream::unfold((client, list, from, None), next_page).boxed())

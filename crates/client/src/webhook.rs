@@ -99,7 +99,7 @@ impl Webhook {
             self.http.send(request.body(Full::new(json).boxed()).map_err(Fault::unreachable)?).await
         };
         match crate::within(ANSWER_TIME, attempt).await {
-            Ok(response) => {
+            Ok((response, _)) => {
                 let status = response.status();
                 let body = Limited::new(response.into_body(), MAX_ANSWER_BYTES).collect();
                 drop(tokio::time::timeout(BODY_TIME, body).await);

@@ -4,13 +4,13 @@
 mod batches;
 #[path = "../examples/deposits/books.rs"]
 mod books;
+#[path = "liars/dead_ends.rs"]
+mod dead_ends;
 #[path = "liars/epochs.rs"]
 mod epochs;
 mod fake;
 #[path = "liars/freshness.rs"]
 mod freshness;
-#[path = "liars/known_issues.rs"]
-mod known_issues;
 
 use std::sync::Arc;
 use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};

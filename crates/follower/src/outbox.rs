@@ -1,7 +1,7 @@
 //! Clients' transfers, until each is final, expired or unpayable, and which source is to have each next.
 //!
-//! What a source says of a transfer has no proof, so none of it counts. A transfer that the blocks go on lacking is
-//! given to the next source. Waits are counted in blocks, so a chain that stands still is sent nothing twice.
+//! What a source says of a transfer has no proof, so it can only hasten the next try. A transfer that the blocks go on lacking
+//! is given to the next source. Waits are counted in blocks, so a chain that stands still is sent nothing twice.
 
 use std::collections::BTreeMap;
 use std::mem;
@@ -16,11 +16,13 @@ use tidewater_server::Admission;
 pub type SourceId = usize;
 
 /// More than a second of full blocks.
-const MAX_PENDING: usize = 65_536;
+pub(crate) const MAX_PENDING: usize = 65_536;
 /// An honest validator has a transfer final within three blocks.
 const PATIENCE_BLOCKS: Height = 4;
 /// The wait doubles each time that all sources have had a transfer, up to so many times.
 const MAX_DOUBLINGS: usize = 3;
+/// Of the transfers that sources have turned away, each block lets twice as many be sent again as it holds, and so many more.
+const LEAST_RETRIES: usize = 512;
 const BUSY: Admission = Admission::Busy { retry_after: Duration::from_millis(400) };
 
 struct Pending {
@@ -31,6 +33,8 @@ struct Pending {
     sends: usize,
     /// The height at which it goes to the next source.
     due: Height,
+    /// Whether that source says that it has not taken it.
+    is_turned_away: bool,
 }
 
 #[derive(Default, Clone)]
@@ -64,6 +68,7 @@ impl Links {
     ///
     /// A source that trails is passed over only in the first round, for it may be the only honest one.
     fn send(&mut self, pending: &mut Pending, first: SourceId, height: Height) {
+        pending.is_turned_away = false;
         let round = pending.sends / self.0.len();
         let source = if round == 0 { self.likeliest_from(first, height) } else { self.up_from(first) };
         let Some(source) = source else { return pending.due = height };
@@ -89,12 +94,14 @@ pub(crate) struct Outbox {
     links: Links,
     /// New transfers go to the first source from this one on that is up.
     preferred: SourceId,
+    /// How many of those that were turned away the next review may send.
+    retries: usize,
 }
 
 impl Outbox {
     pub(crate) fn new(sources: usize) -> Self {
         let links = Links(vec![Link::default(); sources]);
-        Self { pending: BTreeMap::new(), promised: HashMap::default(), links, preferred: 0 }
+        Self { pending: BTreeMap::new(), promised: HashMap::default(), links, preferred: 0, retries: 0 }
     }
 
     pub(crate) fn len(&self) -> usize {
@@ -125,6 +132,7 @@ impl Outbox {
                     source: self.preferred,
                     sends: 0,
                     due: height,
+                    is_turned_away: false,
                 };
                 self.links.send(&mut pending, self.preferred, height);
                 self.pending.insert(*id, pending);
@@ -152,7 +160,21 @@ impl Outbox {
         }
     }
 
+    pub(crate) fn on_turned_away(&mut self, source: SourceId, ids: &[TransferId]) {
+        for id in ids {
+            self.pending.entry(*id).and_modify(|it| it.is_turned_away |= it.source == source);
+        }
+    }
+
+    /// Makes as many of those that were turned away due as blocks have room for, those that expire soonest first.
+    fn hasten_retries(&mut self, height: Height) {
+        let mut waiting = Vec::from_iter(self.pending.values_mut().filter(|it| it.is_turned_away));
+        waiting.sort_by_key(|it| it.transfer.payment.expires);
+        waiting.into_iter().take(mem::take(&mut self.retries)).for_each(|it| it.due = height);
+    }
+
     pub(crate) fn on_final(&mut self, block: &Block) {
+        self.retries += LEAST_RETRIES + 2 * block.body().ids().len();
         if !self.pending.is_empty() {
             block.body().ids().iter().for_each(|id| self.remove(id));
         }
@@ -162,6 +184,7 @@ impl Outbox {
     pub(crate) fn review(&mut self, ledger: &Ledger) -> Vec<(TransferId, Admission)> {
         let (height, in_use) =
             (ledger.tip().height, self.links.likeliest_from(self.preferred, ledger.tip().height));
+        self.hasten_retries(height);
         let (mut expired, mut unpayable) = (Vec::new(), Vec::new());
         for (id, pending) in &mut self.pending {
             let payment = pending.transfer.payment;
@@ -326,9 +349,11 @@ mod tests {
         let (id, mut unpaid) = (rig.test.chain.id(), 120 * BLOCK);
         (0..unpaid).for_each(|it| assert_eq!(rig.submit_until(it as u128, 150), Admission::Pending));
         for slot in 1..=150 {
-            for (source, mut sent) in rig.outbox.take_outgoing() {
+            for (source, mut sent) in Vec::from_iter(rig.outbox.take_outgoing()) {
                 sent.retain(|it| !queues.iter().any(|queue| queue.contains(it)));
                 queues[source].extend(sent);
+                let busy = Vec::from_iter(queues[source].iter().skip(room).map(|it: &Transfer| it.id(&id)));
+                rig.outbox.on_turned_away(source, &busy);
                 queues[source].truncate(room);
             }
             let taken = std::iter::from_fn(|| queues.iter_mut().find_map(Vec::pop)).take(BLOCK);
@@ -344,7 +369,6 @@ mod tests {
     }
 
     #[test]
-    #[should_panic(expected = "transfers expire beside empty blocks")]
     fn a_burst_that_the_chain_has_room_for_is_paid_though_sources_are_busy() {
         assert_eq!(expired_of_a_burst(usize::MAX), 0);
         assert_eq!(expired_of_a_burst(30), 0, "transfers expire beside empty blocks");

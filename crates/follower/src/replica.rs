@@ -121,6 +121,11 @@ impl Replica {
         self.outbox.on_link(source, is_up, self.ledger.tip().height);
     }
 
+    /// A source says that it cannot take these transfers now.
+    pub fn on_turned_away(&mut self, source: SourceId, ids: &[TransferId]) {
+        self.outbox.on_turned_away(source, ids);
+    }
+
     /// Takes clients' transfers, whose signatures are good.
     pub fn admit(&mut self, batch: &Batch) -> Vec<Admission> {
         if !self.is_near_frontier() {

@@ -85,6 +85,10 @@ pub(crate) struct Conduct {
     pub(crate) paused: bool,
     /// What its status says of that.
     pub(crate) healthy: bool,
+    /// Likewise.
+    pub(crate) serving: bool,
+    /// Keeps a stream of transfers or of blocks open, and sends only heartbeats.
+    pub(crate) waits: bool,
     /// Its last block, for its status, its barrier, a balance, a single block and `min_height`.
     pub(crate) tip: Height,
     /// Gives the balance of so many blocks earlier.
@@ -114,6 +118,8 @@ impl Default for Conduct {
             receipt_delay: Duration::ZERO,
             paused: false,
             healthy: true,
+            serving: true,
+            waits: false,
             tip: HEIGHT,
             account_lag: 0,
             snapshot: || 1,
@@ -140,6 +146,22 @@ pub(crate) async fn balanced(validators: &[Conduct]) -> Client {
         move |request: Request| routers[turn.fetch_add(1, Relaxed) % routers.len()].clone().call(request);
     let balancer = Router::new().fallback(move |request| pass_on(request).map(Result::unwrap));
     client_of(vec![serve(balancer).await])
+}
+
+/// The same with a connection each.
+pub(crate) async fn balanced_by_connection(validators: &[Conduct]) -> Client {
+    let nodes: Vec<_> = stream::iter(validators).then(|conduct| serve(conduct.router())).collect().await;
+    let listener = tokio::net::TcpListener::bind("127.0.0.1:0").await.unwrap();
+    let endpoint = listener.local_addr().unwrap().to_string().parse().unwrap();
+    tokio::spawn(async move {
+        for node in nodes.iter().cycle() {
+            let mut caller = listener.accept().await.unwrap().0;
+            let mut node =
+                tokio::net::TcpStream::connect(node.to_string().replace("http://", "")).await.unwrap();
+            tokio::spawn(async move { tokio::io::copy_bidirectional(&mut caller, &mut node).await });
+        }
+    });
+    client_of(vec![endpoint])
 }
 
 /// A client behind a proxy that ignores `no-store`. Asked for a URL again, it answers as the node did at height 1, if it could have.
@@ -292,7 +314,7 @@ async fn status(State(conduct): State<Conduct>) -> Json<Status> {
         validator: Some(0),
         name: String::new(),
         phase: Phase::Voting,
-        serving: true,
+        serving: conduct.serving,
         healthy: conduct.healthy,
         height: (conduct.height)(conduct.tip),
         slot: 2 * HEIGHT,
@@ -338,8 +360,13 @@ async fn submit(State(conduct): State<Conduct>, Json(transfer): Json<Transfer>) 
     }
 }
 
-async fn submit_many(State(conduct): State<Conduct>, body: String) -> Vec<u8> {
+async fn submit_many(State(conduct): State<Conduct>, body: String) -> Body {
     let mut lines = Vec::new();
+    write_line(&StreamEvent::Heartbeat { height: conduct.tip }, &mut lines);
+    if conduct.waits {
+        let beat = |line| tokio::time::sleep(Duration::from_millis(50)).map(|()| Ok::<_, Infallible>(line));
+        return Body::from_stream(stream::repeat(lines).then(beat));
+    }
     for (text, line) in body.lines().zip(1..) {
         let transfer: Transfer = serde_json::from_str(text).unwrap();
         let id = transfer.id(&CHAIN.chain.id());
@@ -358,7 +385,7 @@ async fn submit_many(State(conduct): State<Conduct>, body: String) -> Vec<u8> {
         };
         write_line(&event, &mut lines);
     }
-    lines
+    lines.into()
 }
 
 async fn excerpts(
@@ -404,6 +431,9 @@ async fn block(
 
 /// Sends the frames in small pieces, so that none arrives whole.
 async fn blocks(State(conduct): State<Conduct>, Query(query): Query<HashMap<String, String>>) -> Body {
+    if conduct.waits {
+        return Body::from_stream(stream::pending::<Result<Vec<u8>, Infallible>>());
+    }
     let frames = (query["from"].parse().unwrap()..).map_while(|height| conduct.frame(height));
     let bytes: Vec<u8> = frames.take(conduct.stream_length).flatten().collect();
     let pieces: Vec<_> = bytes.chunks(97).map(|piece| Ok::<_, Infallible>(piece.to_vec())).collect();

@@ -66,3 +66,36 @@ async fn an_invalid_transfer_fails_alone_and_a_repeated_one_shares_its_receipt()
     let receipt = Ok(receipt_of(&good).unwrap());
     assert_eq!(outcomes, [receipt.clone(), Err(Error::Invalid(Code::BadSignature.into())), receipt]);
 }
+
+#[tokio::test]
+async fn what_has_been_signed_is_sent_while_the_caller_is_busy_with_an_outcome() {
+    static SENT: AtomicUsize = AtomicUsize::new(0);
+    let client = patient(
+        client(&[Conduct { receipt: |_| _ = SENT.fetch_add(1, Relaxed), ..Conduct::default() }]).await,
+    );
+    let signed = AtomicUsize::new(0);
+    let sign = async |transfer| {
+        signed.fetch_add(1, Relaxed);
+        tokio::task::yield_now().await;
+        transfer
+    };
+    let mut outcomes = std::pin::pin!(client.submit_many(stream::iter(all_paid()).then(sign)));
+    while outcomes.next().await.is_some() {
+        let all_but_one_in_the_making = async {
+            while SENT.load(Relaxed) + 1 < signed.load(Relaxed) {
+                tokio::time::sleep(Duration::from_millis(5)).await;
+            }
+        };
+        let sent = tokio::time::timeout(Duration::from_secs(30), all_but_one_in_the_making).await;
+        sent.expect("signed transfers wait unsent");
+    }
+    assert_eq!(SENT.load(Relaxed), all_paid().len());
+}
+
+#[test]
+fn small_blocks_carry_all_that_is_in_flight_well_within_its_life() {
+    let mut genesis = CHAIN.chain.genesis().clone();
+    (genesis.protocol, genesis.parameters.block_transfers, genesis.parameters.replay_window) = (2, 250, 64);
+    let client = Client::new(tidewater_chain::Chain::reopen(genesis).unwrap().into(), Vec::new());
+    assert!((2_000..=3_000).contains(&(client.batch_transfers() * tidewater_client::BATCHES_IN_FLIGHT)));
+}

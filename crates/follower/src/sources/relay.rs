@@ -6,15 +6,16 @@ use std::time::Duration;
 
 use futures_util::StreamExt;
 use futures_util::stream::FuturesUnordered;
-use tidewater_api::StreamEvent;
-use tidewater_chain::Transfer;
-use tidewater_client::{Fault, Lines, Submitter, within};
+use tidewater_api::{HEARTBEAT_INTERVAL, StreamEvent};
+use tidewater_chain::{Transfer, TransferId};
+use tidewater_client::{Fault, Heartbeats, Lines, Submitter, within};
 use tokio::sync::mpsc;
 use tokio::task::consume_budget;
 use tokio::time::{sleep, timeout};
 
 use super::watch::RECONNECT_INTERVAL;
 use super::{News, Source, SourceId, Sources};
+use crate::outbox::MAX_PENDING;
 
 /// Small, for a source that reads nothing is found out only after thousands of writes.
 const TRANSFERS_PER_WRITE: usize = 32;
@@ -32,7 +33,8 @@ pub(super) async fn relay(
     core: mpsc::Sender<impl From<News>>,
 ) {
     let (source, patience) = (&sources.all[id], sources.timing.patience);
-    let mut relay = Relay { source, id, patience, transfers, core, is_up: false };
+    let reader = &Reader { source, id, patience, core };
+    let mut relay = Relay { reader, transfers, is_up: false };
     tokio::select! {
         () = relay.run() => {}
         () = watch_for_dead_end(source, patience * 2) => {}
@@ -63,27 +65,24 @@ async fn open_stream(source: &Source, patience: Duration) -> (Submitter, Lines<S
 }
 
 struct Relay<'a, I> {
-    source: &'a Source,
-    id: SourceId,
-    patience: Duration,
+    reader: &'a Reader<'a, I>,
     transfers: mpsc::Receiver<Vec<Transfer>>,
-    core: mpsc::Sender<I>,
     /// What the core was last told.
     is_up: bool,
 }
 
 impl<I: From<News>> Relay<'_, I> {
     async fn run(&mut self) {
-        let (source, patience) = (self.source, self.patience);
+        let reader = self.reader;
         loop {
             let (submitter, answers) = tokio::select! {
-                stream = open_stream(source, patience) => stream,
+                stream = open_stream(reader.source, reader.patience) => stream,
                 () = self.in_batches() => return,
             };
             self.report(Ok(())).await;
             let ended = tokio::select! {
                 () = self.write(&submitter) => Ok(()),
-                ended = drain(answers, patience) => ended,
+                ended = reader.drain(answers) => ended,
             };
             self.report(ended.and(Err(Fault::Unreachable("the stream has ended".into())))).await;
             sleep(RECONNECT_INTERVAL).await;
@@ -95,16 +94,16 @@ impl<I: From<News>> Relay<'_, I> {
         if std::mem::replace(&mut self.is_up, is_up) != is_up {
             // These go to another source, or have gone.
             while self.transfers.try_recv().is_ok() {}
-            let _ = self.core.send(News::Link { source: self.id, is_up }.into()).await;
+            let _ = self.reader.core.send(News::Link { source: self.reader.id, is_up }.into()).await;
         }
-        self.source.on_relay(state);
+        self.reader.source.on_relay(state);
     }
 
     /// Ends when the source has stopped reading.
     async fn write(&mut self, submitter: &Submitter) {
         while let Some(transfers) = self.transfers.recv().await {
             for some in transfers.chunks(TRANSFERS_PER_WRITE) {
-                let Ok(Ok(())) = timeout(self.patience, submitter.send(some)).await else { return };
+                let Ok(Ok(())) = timeout(self.reader.patience, submitter.send(some)).await else { return };
             }
         }
     }
@@ -120,8 +119,8 @@ impl<I: From<News>> Relay<'_, I> {
 
     /// An empty batch shows whether the source takes any: at first, and whenever nothing else has for a while.
     async fn send_batches(&mut self) -> Result<(), Fault> {
-        let (source, patience) = (self.source, self.patience);
-        send_batch(source, Vec::new(), patience).await?;
+        let reader = self.reader;
+        reader.send_batch(Vec::new()).await?;
         self.report(Ok(())).await;
         let (mut unsent, mut open) = (Vec::new(), FuturesUnordered::new());
         loop {
@@ -131,26 +130,57 @@ impl<I: From<News>> Relay<'_, I> {
                     let Some(more) = more else { return Ok(()) };
                     unsent.extend(more);
                 }
-                () = sleep(patience), if open.is_empty() => open.push(send_batch(source, Vec::new(), patience)),
+                () = sleep(reader.patience), if open.is_empty() => open.push(reader.send_batch(Vec::new())),
             }
             while !unsent.is_empty() && open.len() < MAX_OPEN_BATCHES {
                 let batch = unsent.drain(..unsent.len().min(TRANSFERS_PER_BATCH));
-                open.push(send_batch(source, batch.collect(), patience));
+                open.push(reader.send_batch(batch.collect()));
             }
         }
     }
 }
 
-async fn send_batch(source: &Source, transfers: Vec<Transfer>, patience: Duration) -> Result<(), Fault> {
-    let answers = within(patience * 2, source.endpoint.submit_batch(&transfers)).await?;
-    // A source stops reading a request whose answer nobody waits for. By now it has read it.
-    timeout(patience * 2, drain(answers, patience)).await.unwrap_or(Ok(()))
+/// Reads a source's answers. Receipts are made from our own blocks, so only heartbeats and requests to wait are of use.
+struct Reader<'a, I> {
+    source: &'a Source,
+    id: SourceId,
+    patience: Duration,
+    core: mpsc::Sender<I>,
 }
 
-/// Ends when even the heartbeats do. The answers are of no other use: receipts are made from our own blocks.
-async fn drain(mut answers: Lines<StreamEvent>, patience: Duration) -> Result<(), Fault> {
-    while within(patience, answers.next()).await?.is_some() {
-        consume_budget().await;
+impl<I: From<News>> Reader<'_, I> {
+    async fn send_batch(&self, transfers: Vec<Transfer>) -> Result<(), Fault> {
+        let answers = within(self.patience * 2, self.source.endpoint.submit_batch(&transfers)).await?;
+        // A source stops reading a request whose answer nobody waits for. By now it has read it.
+        timeout(self.patience * 2, self.drain(answers)).await.unwrap_or(Ok(()))
     }
-    Ok(())
+
+    /// Ends when even the heartbeats do, or they show a dead end.
+    async fn drain(&self, mut answers: Lines<StreamEvent>) -> Result<(), Fault> {
+        let (mut heartbeats, mut turned_away) =
+            (Heartbeats::new(&self.source.endpoint, self.patience), Vec::new());
+        while let Some(event) = within(self.patience, answers.next()).await? {
+            match event {
+                StreamEvent::Rejected(it) if it.code.is_transient() && turned_away.len() < MAX_PENDING => {
+                    turned_away.extend(it.id);
+                }
+                StreamEvent::Heartbeat { height } => {
+                    self.report(std::mem::take(&mut turned_away)).await;
+                    heartbeats.check(height).await?;
+                }
+                _ => {}
+            }
+            consume_budget().await;
+        }
+        self.report(turned_away).await;
+        Ok(())
+    }
+
+    /// The pause keeps a liar from filling the core's queue.
+    async fn report(&self, ids: Vec<TransferId>) {
+        if !ids.is_empty() {
+            let _ = self.core.send(News::TurnedAway { source: self.id, ids }.into()).await;
+            sleep(HEARTBEAT_INTERVAL / 10).await;
+        }
+    }
 }

@@ -73,3 +73,34 @@ async fn a_follower_that_can_pass_no_transfer_on_is_not_healthy_and_nor_is_its_o
     let status = stage.status_when("the source's fault is shown", has_fault).await;
     assert!(!status.healthy && !format!("{status:?}").contains("hunter2"), "{status:?}");
 }
+
+/// A follower of one such source, which has taken a transfer.
+async fn holding_a_transfer(conduct: Conduct) -> Stage {
+    let mut stage = Stage::new(5);
+    stage.follow(&[conduct]).await;
+    let transfer = stage.world.test.transfer(7, 1, 5, 0, stage.caught_up().await.height + 200);
+    eventually("it is taken", async || stage.endpoint().submit(&transfer, Duration::ZERO).await.ok()).await;
+    stage
+}
+
+#[tokio::test]
+async fn a_follower_leaves_a_cut_off_node_behind_its_sources_url() {
+    let stage = holding_a_transfer(Conduct::Balanced).await;
+    eventually("it gets to a node that is well", async || {
+        stage.grow(1);
+        tokio::time::sleep(Duration::from_millis(400)).await;
+        stage.world.forwarded.lock().pop()
+    })
+    .await;
+}
+
+/// One that is merely overdue is sent nine times in its 200 blocks.
+#[tokio::test]
+async fn a_transfer_that_a_source_calls_busy_is_sent_again_with_the_next_block() {
+    let stage = holding_a_transfer(Conduct::Busy).await;
+    while stage.world.forwarded.lock().len() < 12 {
+        assert!(stage.caught_up().await.height < 205, "it has expired");
+        tokio::time::sleep(Duration::from_millis(150)).await;
+        stage.grow(1);
+    }
+}

@@ -9,12 +9,12 @@ use axum::body::{Body, Bytes};
 use axum::extract::{Query, State};
 use axum::response::Response;
 use futures_util::StreamExt;
-use futures_util::stream::unfold;
+use futures_util::stream::{iter, unfold};
 use tidewater_api::{HEARTBEAT_INTERVAL, Inclusion, NDJSON, ProofQuery, Rejection, StreamEvent, write_line};
 use tidewater_chain::{Height, Transfer};
 use tokio::sync::mpsc;
 use tokio::task::yield_now;
-use tokio::time::{Interval, MissedTickBehavior, interval};
+use tokio::time::{Interval, MissedTickBehavior, interval_at};
 
 use super::lines::{Line, Lines};
 use super::server::Alongside;
@@ -44,6 +44,9 @@ pub(super) async fn submit_many(
     Query(form): Query<ProofQuery>,
     body: Body,
 ) -> Response {
+    // It tells the client how current the verdicts are, so it comes first.
+    let mut opening = Vec::new();
+    write_line(&StreamEvent::Heartbeat { height: api.node.height() }, &mut opening);
     let (client, answers) = mpsc::unbounded_channel();
     let input = Input { api: api.clone(), caller, client };
     // Apart from the answer, it keeps reading while a client that is still sending reads nothing.
@@ -56,10 +59,11 @@ pub(super) async fn submit_many(
     // It must ask for the body before we answer, or a client that expects "100 Continue" never sends it.
     yield_now().await;
 
-    let mut heartbeat = interval(HEARTBEAT_INTERVAL);
+    let mut heartbeat = interval_at((Instant::now() + HEARTBEAT_INTERVAL).into(), HEARTBEAT_INTERVAL);
     heartbeat.set_missed_tick_behavior(MissedTickBehavior::Delay);
     let output = Output { api, answers, heartbeat, form, proven: None };
-    streaming(NDJSON, unfold(output, async |mut output| Some((output.next_chunk().await?, output))))
+    let chunks = unfold(output, async |mut output| Some((output.next_chunk().await?, output)));
+    streaming(NDJSON, iter([opening.into()]).chain(chunks))
 }
 
 /// Transfers with their lines and seats. Their ids are hashed together.

@@ -30,7 +30,7 @@ const LEAST_PATIENCE: Duration = Duration::from_millis(500);
 ///
 /// Sending the same transfer again, to any validator, is always safe. Only a receipt and the code `expired` are
 /// definitive: after any other answer, a well-signed transfer may still take effect.
-#[utoipa::path(post, path = "/v1/transfers", tag = "transfers", params(SubmitQuery, ProofQuery),
+#[utoipa::path(post, path = "/v1/transfers", tag = "transfers", params(SubmitQuery, ProofQuery, MinHeightQuery),
     request_body = Transfer,
     responses((status = 200, description = "Final", body = TransferStatus),
         (status = 202, description = "Still pending when the wait ended", body = TransferStatus)))]

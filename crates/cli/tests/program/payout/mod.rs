@@ -521,9 +521,10 @@ fn a_line_that_validators_always_decline_ends_unpaid() {
 #[test]
 fn a_line_whose_decline_passes_is_paid_by_the_same_run() {
     let rent = Rent::new();
-    let is_first = AtomicBool::new(true);
+    let posts = std::sync::atomic::AtomicUsize::new(0);
+    // The client itself tries twice.
     let declining = proxy(&rent.api, move |request| {
-        let declines = request.starts_with("POST") && is_first.swap(false, Ordering::Relaxed);
+        let declines = request.starts_with("POST") && posts.fetch_add(1, Ordering::Relaxed) < 2;
         let line = r#"{"type":"rejected","line":1,"code":"insufficient_funds"}"#;
         declines.then(|| (200, format!("{line}\n")))
     });

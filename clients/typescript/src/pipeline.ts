@@ -1,0 +1,76 @@
+// Cuts a stream of transfers into batches. A signed transfer is running out of time, so none waits here.
+
+import type { Outcome } from "./batch.js";
+import { sleep, unlessAborted } from "./deadline.js";
+import type { Transfer } from "./formats.js";
+
+/** A browser sends all of a request before it reads, and the answers to so many wait in the sockets' buffers. */
+const BATCH_TRANSFERS = 1_000;
+/** Of a browser's six connections to a host, this leaves two, or one while a late transfer has a batch of its own. */
+const BATCHES_IN_FLIGHT = 4;
+/** A source that signs slowly, and never yields, holds back what it has given for only so long. */
+const GATHERING_MS = 500;
+
+/** Gives `settle` the transfers in batches, a few at once, and reads more only as there is room. */
+export async function* inBatches(
+  transfers: Iterable<Transfer> | AsyncIterable<Transfer>,
+  mostInFlight: () => number,
+  settle: (batch: Transfer[]) => Promise<Outcome[]>,
+  signal: AbortSignal,
+): AsyncGenerator<Outcome, void> {
+  const source = (async function* () {
+    yield* transfers;
+  })();
+  const running: Promise<Outcome[]>[] = [];
+  let [next, isOver, failure] = [undefined as Promise<IteratorResult<Transfer>> | undefined, false, [] as unknown[]];
+  let [onRoom, onBatch] = [() => {}, () => {}];
+  const pull = () => (next ??= source.next().catch((error) => (failure.push(error), { done: true, value: undefined })));
+  /** Sends what the source has ready. */
+  const sendReady = async (most: number) => {
+    const [batch, pause] = [[] as Transfer[], sleep(0).then(() => undefined)];
+    const end = performance.now() + GATHERING_MS;
+    let item: IteratorResult<Transfer> | undefined;
+    do {
+      item = await Promise.race([pull(), pause]);
+      if (!item || item.done) break;
+      batch.push(item.value);
+      next = undefined;
+    } while (batch.length < most && performance.now() < end);
+    const settled = settle(batch);
+    // It is awaited in its turn.
+    settled.catch(() => {});
+    running.push(settled);
+    isOver = item?.done === true;
+    onBatch();
+    await pause;
+  };
+  // It goes on while the caller is busy with an outcome.
+  const read = async () => {
+    while (!isOver && !signal.aborted) {
+      const hasRoom = () => running.length < BATCHES_IN_FLIGHT;
+      // What the source has begun to sign is sent even if the room has gone since.
+      if (hasRoom() || next) {
+        await pull();
+        const most = Math.min(BATCH_TRANSFERS, mostInFlight() / BATCHES_IN_FLIGHT);
+        if (!signal.aborted) await sendReady(hasRoom() ? most : 1);
+      } else await new Promise<void>((resolve) => (onRoom = resolve));
+    }
+  };
+  void read();
+  try {
+    while (!isOver || running.length) {
+      const outcomes = await unlessAborted<Outcome[] | void>(
+        running[0] ?? new Promise<void>((resolve) => (onBatch = resolve)),
+        signal,
+      );
+      if (!outcomes) continue;
+      void running.shift();
+      onRoom();
+      yield* outcomes;
+    }
+  } finally {
+    void source.return();
+  }
+  // What the source gave before it failed has had its outcomes.
+  if (failure.length) throw failure[0];
+}

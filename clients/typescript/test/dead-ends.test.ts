@@ -1,0 +1,59 @@
+// Transfers do not wait at a node that is cut off, or in the client's own queue.
+
+import assert from "node:assert/strict";
+import { text } from "node:stream/consumers";
+import { test, type TestContext } from "node:test";
+import { setTimeout as sleep } from "node:timers/promises";
+import { Client } from "../src/index.js";
+import { serve } from "./harness.js";
+import { balancer, chain, nodeAt, PAID_AT, receipt, transfer, type Node } from "./nodes.js";
+
+const LIMIT = { timeout: 40_000 };
+const lines = (...events: object[]) => events.map((event) => `${JSON.stringify(event)}\n`).join("");
+const PAID = lines(
+  { type: "block", proof: receipt.block },
+  { type: "final", id: chain.transferId(transfer.payment), height: PAID_AT, index: 0, path: [] },
+);
+
+/** A URL that pays `transfer` in any batch, but for the first few, which go to a node that is cut off. */
+async function paying(context: TestContext, cutOff = 0) {
+  const node = { batches: 0, transfers: 0, url: "" };
+  node.url = await serve(context, async (request, response) => {
+    const body = await text(request);
+    node.transfers += body.split("\n").length - 1;
+    response.setHeader("content-type", "application/x-ndjson");
+    if (request.method === "GET") return response.end(lines({ height: 60 }));
+    if (++node.batches > cutOff) return response.end(PAID);
+    const beating = setInterval(() => response.write(lines({ type: "heartbeat", height: 10 })), 50);
+    return response.on("close", () => clearInterval(beating));
+  });
+  return node;
+}
+
+test("behind one URL, a payment gets past the refusal of a node that is cut off", LIMIT, async (context) => {
+  const stale: Node = (url, request) =>
+    request.method === "POST" && !url.searchParams.has("min_height")
+      ? [422, { code: "insufficient_funds" }]
+      : nodeAt(10, false)(url, request);
+  const client = new Client(chain, [await balancer(context, [stale, nodeAt(60)])], { patienceMs: 60_000 });
+  assert.deepEqual(await client.submit(transfer, context.signal), receipt);
+});
+
+test("a batch leaves a node whose heartbeats stand still while the chain moves", LIMIT, async (context) => {
+  const outcomes = new Client(chain, [(await paying(context, 1)).url]).submitMany([transfer], context.signal);
+  assert.deepEqual((await outcomes.next()).value, { transfer, receipt });
+});
+
+test("what has been signed is sent while the caller is busy with an outcome", LIMIT, async (context) => {
+  const node = await paying(context);
+  let signed = 0;
+  async function* source() {
+    while (signed < 12) yield await (signed++, sleep(20, transfer));
+  }
+  let paid = 0;
+  for await (const outcome of new Client(chain, [node.url]).submitMany(source(), context.signal)) {
+    paid += +!outcome.error;
+    while (node.transfers < signed) await sleep(10, undefined, { signal: context.signal });
+  }
+  assert.equal(paid, 12);
+});

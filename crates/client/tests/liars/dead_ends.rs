@@ -1,0 +1,68 @@
+//! One URL, behind which some nodes are cut off, behind or gone.
+
+use axum::http::StatusCode;
+use axum::serve::ListenerExt;
+use axum::{Json, Router};
+use futures_util::future::join_all;
+use tidewater_api::Problem;
+
+use super::*;
+use crate::fake::{balanced, balanced_by_connection};
+
+/// A client of one node that is catching up, and how many connections it has opened.
+async fn counted() -> (Client, Arc<AtomicUsize>) {
+    let listener = tokio::net::TcpListener::bind("127.0.0.1:0").await.unwrap();
+    let endpoint = listener.local_addr().unwrap().to_string().parse().unwrap();
+    let connections = Arc::new(AtomicUsize::new(0));
+    let count = connections.clone();
+    let listener = listener.tap_io(move |_| _ = count.fetch_add(1, Relaxed));
+    let refuse = async || (StatusCode::SERVICE_UNAVAILABLE, Json(Problem::from(Code::CatchingUp)));
+    tokio::spawn(async move { axum::serve(listener, Router::new().fallback(refuse)).await });
+    (Client::new(Arc::clone(&CHAIN.chain), vec![endpoint]), connections)
+}
+
+/// `ops/haproxy.cfg` shuts out an address that opens over 500 connections in 10 s.
+#[tokio::test]
+async fn payments_that_wait_for_a_node_stay_within_the_proxys_limit_on_connections() {
+    let (client, connections) = counted().await;
+    let transfers = Vec::from_iter((0..100).map(|n| CHAIN.transfer(9, 7, 1, n, 100)));
+    within(Duration::from_secs(5), join_all(transfers.iter().map(|it| client.submit(it)))).await;
+    assert!(connections.load(Relaxed) <= 250, "the proxy would shut it out: {connections:?}");
+}
+
+/// The first node was cut off before the payer was funded.
+#[tokio::test]
+async fn behind_one_url_a_payment_gets_past_the_refusal_of_a_node_that_is_cut_off() {
+    let stale = Conduct { refusal: Some(Code::InsufficientFunds), ..cut_off() };
+    let (nodes, transfer) = ([stale, Conduct::default(), Conduct::default()], paid(2, 1));
+    for client in [balanced(&nodes).await, balanced_by_connection(&nodes).await] {
+        assert_eq!(patient(client).submit(&transfer).await.ok(), receipt_of(&transfer));
+    }
+    let outcomes = patient(balanced_by_connection(&nodes).await).submit_batch(&[transfer]).await;
+    assert_eq!(outcomes, [Ok(receipt_of(&transfer).unwrap())]);
+}
+
+#[tokio::test]
+async fn a_connection_to_a_node_that_does_not_serve_is_not_used_again() {
+    let client = balanced_by_connection(&[Conduct { serving: false, ..cut_off() }, live()]).await;
+    assert_eq!(patient(client).height().await, Ok(HEIGHT));
+}
+
+/// No request times out before its call does.
+async fn beside_a_node_that_waits() -> Client {
+    let client = balanced_by_connection(&[Conduct { waits: true, ..cut_off() }, Conduct::default()]).await;
+    let (patience, submit) = (Duration::from_secs(1), Duration::from_secs(60));
+    client.with_timing(Timing { patience, request: submit * 2, submit })
+}
+
+#[tokio::test]
+async fn a_batch_leaves_a_node_whose_heartbeats_stand_still_while_the_chain_moves() {
+    let outcomes = beside_a_node_that_waits().await.submit_batch(&[paid(2, 1)]).await;
+    assert_eq!(outcomes, [Ok(receipt_of(&paid(2, 1)).unwrap())]);
+}
+
+#[tokio::test]
+async fn the_proof_of_an_expiry_does_not_wait_at_a_node_that_is_cut_off() {
+    let outcome = beside_a_node_that_waits().await.submit(&CHAIN.transfer(0, 1, 1, 0, HEIGHT)).await;
+    assert_eq!(outcome, Err(Error::Expired(HEIGHT)));
+}

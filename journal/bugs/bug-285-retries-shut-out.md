@@ -1,0 +1,13 @@
+# 285. The clients' own retries shut a merchant out of the proxy
+
+**How it showed.** Twelve payments waited 10 s at a node that said `catching_up`. They opened 1,745 connections in 10 s, the proxy allows 500, and none was paid before its expiry. It was found by a model that tested the system beside other programs, and wrote none of it.
+
+**The cause.** A 5xx costs its connection, a sole URL was tried three times at once, and the pause after that was always 200 ms. The proxy counts the connections that it rejects.
+
+**The fix.** The first three tries stay quick. After that the pause is half the time for which the URL has failed, up to 2 s. All calls of one client share ten retries a second at such a URL, and one good answer frees them all. Streams, and the program's wait for a height, pause in the same way. TypeScript keeps its connections, and was not affected.
+
+**What else was tried or weighed.** To keep the connection after a 5xx would be free, but behind a balancer of connections a client would then never leave a node that is behind.
+
+**The test.** `payments_that_wait_for_a_node_stay_within_…` failed before. It now has 100 payments, where it had 20.
+
+**The cost.** A payment can be up to 2 s later after an outage. Over about a hundred separate programs at one address can still pass the limit.
