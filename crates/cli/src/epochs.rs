@@ -61,8 +61,8 @@ impl FetchEpochs {
 /// Extends the file at `path`, which another run may have done meanwhile. `source` is the file of `--epochs`.
 fn save(epochs: &Epochs, path: &Path, source: &Path) -> Result<()> {
     let cannot_write = || format!("cannot write {}; name another with --out", path.display());
-    let folder = File::open(tidewater_node::files::folder_of(path)).with_context(cannot_write)?;
-    folder.lock().with_context(cannot_write)?;
+    let lock = File::create(path.with_added_extension("lock")).with_context(cannot_write)?;
+    lock.lock().with_context(cannot_write)?;
     if path.exists() {
         trust::read(epochs, path)?;
     }
@@ -96,4 +96,14 @@ fn a_run_that_knows_fewer_epochs_does_not_shrink_the_file() {
     save(&Epochs::new(test.chain.clone()), &path, &path).unwrap();
     save(&behind, &path, &path).unwrap();
     assert_eq!(std::fs::read(path).unwrap(), test.chain.epochs_file());
+}
+
+#[test]
+fn the_file_is_saved_in_a_folder_that_a_devnet_has_locked() {
+    let (folder, test) = (tempfile::tempdir().unwrap(), tidewater_chain::testing::TestChain::new(&[1]));
+    let (devnet, path) = (File::open(folder.path()).unwrap(), folder.path().join("epochs.bin"));
+    devnet.lock().unwrap();
+    let (done, outcome) = std::sync::mpsc::channel();
+    std::thread::spawn(move || done.send(save(&Epochs::new(test.chain.at_genesis().into()), &path, &path)));
+    outcome.recv_timeout(std::time::Duration::from_secs(60)).unwrap().unwrap();
 }
