@@ -432,7 +432,9 @@ The first 47 are numbered by their harm, worst first. Those that are still open 
 - [215. One damaged stretch of the log caused hundreds of refusals](bugs/bug-215-refusals-after-damage.md)
 - [216. One lost volume hid the slots of sound ones](bugs/bug-216-lost-volume-hides-slots.md)
 - [217. After a restart of all, old blocks were sought among keys that were long gone](bugs/bug-217-blocks-sought-among-the-departed.md)
+- [221. A chain that needed its newcomers stood for good after a restart of all](bugs/bug-221-snapshots-only-in-memory.md)
 - [222. One that restarted as an epoch began voted before it had caught up](bugs/bug-222-votes-before-the-boundary-block.md)
+- [226. Liars kept a last copy from coming back, and a pause remade an epoch](bugs/bug-226-liars-and-pauses-hold-up-shares.md)
 - [229. The error of a final change that could not be applied was dropped](bugs/bug-229-swallowed-error-at-a-change.md)
 - [230. A payout whose journal was lost paid everything again](bugs/bug-230-lost-journal-pays-again.md)
 - [231. Last month's journal called this month's payout paid](bugs/bug-231-last-months-journal.md)
@@ -484,11 +486,13 @@ The first 47 are numbered by their harm, worst first. Those that are still open 
 - [277. One address kept all others from paying](bugs/bug-277-one-address-shuts-out.md)
 - [278. Readers of a large block starved each other](bugs/bug-278-large-blocks-starve-readers.md)
 - [279. TypeScript's errors showed a liar's words](bugs/bug-279-nodes-words.md)
+- [280. Half of a follower's sources could vouch for an old chain](bugs/bug-280-half-the-sources.md)
 - [282. A follower gave transfers to sources that were cut off](bugs/bug-282-transfers-for-cut-off-sources.md)
 - [288. `follow --from-snapshot` never started with a short replay window](bugs/bug-288-snapshot-gone-too-soon.md)
 - [289. Calls outlasted their timeouts, and ignored an abort](bugs/bug-289-timeouts.md)
 - [290. On long slots, barriers failed with no fault](bugs/bug-290-barriers-on-long-slots.md)
 - [291. One liar ended `provenBalance`, and an honest node was called a liar](bugs/bug-291-liar-ends-balance.md)
+- [299. A validator's state passed its bound as a long stretch became final](bugs/bug-299-state-past-its-bound.md)
 - [301. Installing the package ended a validator that ran by hand](bugs/bug-301-package-ends-a-validator.md)
 - [302. `enact` waited for ever at a validator that leaves](bugs/bug-302-enact-waits-at-a-leaver.md)
 - [303. The guide's steps left the anchor on the old device](bugs/bug-303-anchor-stays-on-the-old-device.md)
@@ -516,3 +520,6 @@ The first 47 are numbered by their harm, worst first. Those that are still open 
 - [334. `balance --min-height 0` fails at a node that restarted in a stall](bugs/bug-334-old-balance-after-a-restart.md)
 - [335. A leaver's index is given away while it hands over](bugs/bug-335-leaver-loses-its-index.md)
 - [336. A message that was too large for the webhook was posted for ever](bugs/bug-336-webhook-too-large.md)
+- [339. `tidewater epochs` hung beside a running devnet](bugs/bug-339-epochs-waits-for-a-devnet.md)
+- [340. Four alerts fired at every newcomer](bugs/bug-340-alerts-at-a-newcomer.md)
+- [341. Operators' commands misled at a follower](bugs/bug-341-commands-at-a-follower.md)

@@ -11,3 +11,5 @@
 **The test.** `tools/compatibility/anchor_steps.py` runs those commands, and then starts each release. It fails if the note is left.
 
 **The cost.** None.
+
+**Three more settings.** A model that tested the operator's tools, and wrote none of them, had `max_log_gb`, `sources` and `link_versions` in the config, and 0.1.0 refused each. The commands now remove them, lists of several lines too, and the test has them.

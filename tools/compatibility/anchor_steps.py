@@ -38,6 +38,8 @@ def check_anchor_steps(box: Sandbox, old_program: Path) -> None:
         start_and_stop(box, "tidewater")
         anchor = Path((box.folder / "data/anchored-at").read_text())
         assert anchor.is_relative_to(device), f"the anchor stays at {anchor}"
+    config = box.folder / "validator.toml"
+    config.write_text('max_log_gb = 9\nsources = [\n  "http://127.0.0.1:8701",\n]\nlink_versions = [3, 5]\n' + config.read_text())
     going_back = commands("upgrading.md", "Going back to 0.1.0").replace("/var/lib/tidewater/", "")
     box.run(re.sub(r"/etc/[\w.]+/", "", going_back))
     start_and_stop(box, old_program)

@@ -13,6 +13,7 @@ use crate::output::{Output, percent, time};
 const TIMEOUT: Duration = Duration::from_secs(5);
 const HEADINGS: [&str; 9] =
     ["#", "NAME", "STAKE", "SHARE", "ADDRESS", "VERSION", "LAST VOTE", "SLOTS MISSED", "EVIDENCE"];
+const FOLLOWERS_COLUMNS: usize = 5;
 /// One long name or address does not widen every row.
 const WIDEST_COLUMN: usize = 48;
 
@@ -29,16 +30,17 @@ pub(crate) struct ListMembers {
 
 impl ListMembers {
     pub(crate) async fn run(self, out: Output) -> Result<()> {
-        let members = fetch(&self.api.endpoints).await?;
-        out.show(&describe(&members), &serde_json::to_value(&members)?)
+        let (node, members) = fetch(&self.api.endpoints).await?;
+        let is_follower = within(TIMEOUT, node.status()).await.is_ok_and(|it| it.validator.is_none());
+        out.show(&describe(&members, is_follower), &serde_json::to_value(&members)?)
     }
 }
 
-pub(crate) async fn fetch(endpoints: &[Endpoint]) -> Result<Members> {
+pub(crate) async fn fetch(endpoints: &[Endpoint]) -> Result<(&Endpoint, Members)> {
     let mut faults = Vec::new();
     for endpoint in endpoints {
         match within(TIMEOUT, endpoint.get("/v1/members")).await {
-            Ok(members) => return Ok(members),
+            Ok(members) => return Ok((endpoint, members)),
             Err(fault) if fault.code() == Some(Code::NotFound) => {
                 faults.push(format!(
                     "{endpoint} runs release 0.1.0, which has no table of members; ask another"
@@ -50,7 +52,7 @@ pub(crate) async fn fetch(endpoints: &[Endpoint]) -> Result<Members> {
     bail!("no node gave an answer:\n  {}", faults.join("\n  "))
 }
 
-fn describe(Members { epoch, boundary_height, members }: &Members) -> String {
+fn describe(Members { epoch, boundary_height, members }: &Members, is_follower: bool) -> String {
     let total = members.iter().map(|it| it.stake).fold(0, u64::saturating_add);
     let mut sorted = Vec::from_iter(members);
     sorted.sort_by_key(|it| Reverse(it.stake));
@@ -64,12 +66,19 @@ fn describe(Members { epoch, boundary_height, members }: &Members) -> String {
             .max()
             .unwrap_or(0)
     });
+    let (columns, remark) = match is_follower {
+        true => (
+            FOLLOWERS_COLUMNS,
+            "\nThis is a follower, which sees no links, votes or evidence. Ask validators for those.",
+        ),
+        false => (HEADINGS.len(), ""),
+    };
     let line = |row: &[String; HEADINGS.len()]| {
-        let cells = row.iter().zip(widths).map(|(cell, width)| format!("{cell:width$}"));
+        let cells = row.iter().zip(widths).take(columns).map(|(cell, width)| format!("{cell:width$}"));
         Vec::from_iter(cells).join("  ").trim_end().to_owned()
     };
     let end = boundary_height.map_or_else(String::new, |height| format!(", which ends at height {height}"));
-    format!("Epoch {epoch}{end}.\n{}", Vec::from_iter(rows.iter().map(line)).join("\n"))
+    format!("Epoch {epoch}{end}.\n{}{remark}", Vec::from_iter(rows.iter().map(line)).join("\n"))
 }
 
 /// Strangers choose the names and addresses, so they are escaped for the terminal.
@@ -104,7 +113,7 @@ fn a_name_or_an_address_cannot_steer_the_terminal_or_add_a_row() {
         evidence: 1,
         seen: Seen::default(),
     };
-    let table = describe(&Members { epoch: 1, boundary_height: Some(8), members: vec![member; 2] });
+    let table = describe(&Members { epoch: 1, boundary_height: Some(8), members: vec![member; 2] }, false);
     assert!(table.lines().all(|line| line.chars().all(|letter| matches!(letter, ' '..='~'))), "{table}");
     assert_eq!((table.lines().count(), table.matches("SIGNED TWICE").count()), (4, 2), "{table}");
 }

@@ -8,6 +8,7 @@ use std::time::Duration;
 use anyhow::{Context, Result, bail, ensure};
 use futures_util::future::join_all;
 use serde_json::json;
+use tidewater_api::Code;
 use tidewater_chain::{
     Approval, ApprovalTally, ApprovedProposal, Chain, Committee, Epoch, Preview, Proposal, ProposalError,
     Signers, quorum,
@@ -119,6 +120,11 @@ impl Enact {
             let faults =
                 endpoints.iter().zip(posted).filter_map(|(to, it)| Some((to.to_string(), it.err()?)));
             let faults = Vec::from_iter(faults);
+            ensure!(
+                faults.iter().filter(|(_, fault)| fault.code() == Some(Code::NotFound)).count()
+                    < endpoints.len(),
+                "neither a follower nor release 0.1.0 takes a proposal; name a validator with --api"
+            );
             sleep(patience).await;
             if client.sync_epochs().await.is_ok() && super::successor(chain, proposal).is_some() {
                 return Ok(());

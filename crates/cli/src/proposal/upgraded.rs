@@ -49,7 +49,7 @@ pub(super) async fn check(
 async fn link_versions(nodes: &[Endpoint]) -> (HashMap<ValidatorId, u16>, String) {
     let (mut versions, mut faults) = (HashMap::new(), String::new());
     for table in join_all(nodes.chunks(1).map(members::fetch)).await {
-        let rows = table.map(|it| it.members).inspect_err(|error| faults += &format!("\n{error}"));
+        let rows = table.map(|(_, it)| it.members).inspect_err(|error| faults += &format!("\n{error}"));
         for (id, version) in rows.into_iter().flatten().filter_map(|it| Some((it.id, it.seen.link_version?)))
         {
             versions.entry(id).and_modify(|oldest| *oldest = version.min(*oldest)).or_insert(version);

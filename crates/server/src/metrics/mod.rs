@@ -248,6 +248,8 @@ impl Scrape {
     pub fn voting(&mut self, status: &Status) {
         let is_released = status.membership == Some(Membership::Released);
         let is_retired = status.membership.is_some_and(Membership::has_left);
+        let is_joining = status.membership == Some(Membership::Joining);
+        self.gauge("joining", "1 until its key's first epoch begins", is_joining.into());
         self.gauge("retired", "1 once its key has left the committee", is_retired.into());
         self.gauge("released", "1 once it may then be switched off", is_released.into());
         let handed_over = status.handed_over_percent.map_or(f64::NAN, |percent| f64::from(percent) / 100.);
