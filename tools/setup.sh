@@ -97,15 +97,13 @@ need_cargo_deny() {
     (unset CARGO_TARGET_DIR && CARGO_PROFILE_DEV_DEBUG=0 cargo install --quiet --locked --debug --root "$test_tools" cargo-deny@0.19.0)
 }
 
-LAST_RELEASE=1a4f1dd5cbd068950a690e0c0f7f71bc67397834
-
-# Builds that release's program from the history, once, and unoptimized to spare the time.
-need_last_release() {
-    local source root=$PWD/target/releases/$LAST_RELEASE
-    last_release=$root/bin/tidewater
-    [ -x "$last_release" ] && return
+# Builds the program of the given commit, once, and unoptimized to spare the time.
+need_release() {
+    local source root=$PWD/target/releases/$1
+    release=$root/bin/tidewater
+    [ -x "$release" ] && return
     source=$(mktemp -d)
-    git archive $LAST_RELEASE | tar -x -C "$source"
+    git archive "$1" | tar -x -C "$source"
     (unset CARGO_TARGET_DIR && CARGO_PROFILE_DEV_DEBUG=0 cargo install --quiet --locked --debug --root "$root" \
         --config profile.dev.opt-level=0 --config 'profile.dev.package."*".opt-level=0' --path "$source/crates/cli")
     rm -r "$source"

@@ -1,12 +1,13 @@
 #!/usr/bin/env python3
-"""A chain that the last release has started is upgraded in turn under load, and then changes its committee: `check_upgrade.py OLD_PROGRAM`.
+"""A chain that an earlier release has started is upgraded in turn under load, and then changes its committee: `check_upgrade.py OLD_PROGRAM`.
 
-One validator, a follower and a payer keep the old program across the change. They may stop, but must say nothing false.
+One validator, a follower and a payer keep the old program across the change. Those of 0.1.0 may stop, but must say nothing false. Later ones must go on.
 Today's program is the one named by $TIDEWATER, or else the debug build. Nothing here is timed.
 """
 
 import itertools
 import json
+import math
 import re
 import sys
 import tempfile
@@ -155,7 +156,15 @@ def check_old_nodes(box: Sandbox, proven: int, boundary: int) -> None:
     box.run("nft delete table inet alone")
 
 
-def check_payments(box: Sandbox, statuses: dict[int, int], boundary: int) -> None:
+def check_old_nodes_go_on(boundary: int) -> None:
+    for node in (LAGGARD, FOLLOWER):
+        wait_for_height(node, boundary + 1)
+        wait_until_voting(node)
+        check_old_blocks(node, fetch(node, "/v1/status")["height"])
+
+
+def check_payments(box: Sandbox, statuses: dict[int, int], boundary: float) -> None:
+    """The old program can verify no block beyond `boundary`."""
     # Whatever is still under way has expired a replay window later.
     wait_for_height(0, tip := fetch(0, "/v1/status")["height"] + 16)
     blocks = {height: fetch(NEWCOMER, f"/v1/blocks/{height}")["transfers"] for height in range(1, tip + 1)}
@@ -169,7 +178,7 @@ def check_payments(box: Sandbox, statuses: dict[int, int], boundary: int) -> Non
             assert (box.attempt(f"{OLD} verify receipt-{amount}.json").returncode == 0) == is_old, f"the old `verify` misjudges {heights}"
 
 
-def check(box: Sandbox) -> None:
+def check(box: Sandbox, knows_epochs: bool) -> None:
     launch(box)
     chain_id, over = fetch(0, "/v1/status")["chain_id"], threading.Event()
     amounts, statuses = itertools.count(1), dict[int, int]()
@@ -187,14 +196,26 @@ def check(box: Sandbox) -> None:
         finally:
             over.set()
         eventually("a payment in the new epoch", lambda: pay_once(NEW) == 0)
-        assert pay_once(OLD) != 0, "the old payer took a receipt that it cannot verify"
-    check_old_nodes(box, proven, boundary)
+        if knows_epochs:
+            eventually("an old payer's payment in the new epoch", lambda: pay_once(OLD) == 0)
+        else:
+            assert pay_once(OLD) != 0, "the old payer took a receipt that it cannot verify"
+    if knows_epochs:
+        check_old_nodes_go_on(boundary)
+    else:
+        check_old_nodes(box, proven, boundary)
     box.run(f"{NEW} epochs --api {APIS}")
-    check_payments(box, statuses | payers[0].result() | payers[1].result(), boundary)
+    check_payments(box, statuses | payers[0].result() | payers[1].result(), math.inf if knows_epochs else boundary)
 
     box.stop("1")
-    refusal = box.attempt(f"{OLD} run --config 1.toml --api 127.0.0.1:8701")
-    assert refusal.returncode == 1 and "format" in refusal.stderr, f"the old program did not refuse a folder with epochs: {refusal.stderr}"
+    if knows_epochs:
+        start(box, OLD, 1)
+        wait_until_voting(1)
+        assert not fetch(1, "/v1/status")["lacks_log"], "the old program did not take back its folder"
+        box.stop("1")
+    else:
+        refusal = box.attempt(f"{OLD} run --config 1.toml --api 127.0.0.1:8701")
+        assert refusal.returncode == 1 and "format" in refusal.stderr, f"the old program did not refuse a folder with epochs: {refusal.stderr}"
     start(box, NEW, 1)
     for node in (LAGGARD, FOLLOWER):
         upgrade(box, node)
@@ -206,9 +227,12 @@ def check(box: Sandbox) -> None:
 def main() -> None:
     if sys.argv[1:2] == ["--inside"]:
         with sandbox(PROGRAM, Path(sys.argv[2])) as box:
-            check(box)
-        with sandbox(PROGRAM, Path(sys.argv[2], "anchor")) as box:
-            return check_anchor_steps(box, Path(sys.argv[2], OLD))
+            knows_epochs = box.attempt(f"{OLD} epochs --help").returncode == 0
+            check(box, knows_epochs)
+        if not knows_epochs:
+            with sandbox(PROGRAM, Path(sys.argv[2], "anchor")) as box:
+                check_anchor_steps(box, Path(sys.argv[2], OLD))
+        return
     if len(sys.argv) != 2:
         sys.exit(__doc__)
     with tempfile.TemporaryDirectory(prefix="tidewater-") as folder:

@@ -34,6 +34,8 @@ COMMANDS = [
     "tidewater --json status --api 127.0.0.1:8700",
     "source <(tidewater completions bash)",
 ]
+# The first example of each goes on from the one before.
+GUIDES = ("paying", "checking-receipts", "following-the-committee", "finding-a-payment")
 # Whether these are filled in, and how, depends on the moment.
 MOMENTARY = {"finality", "descendants", "stall", "lacking", "unanswered", "silent", "unreachable", "path"}
 ENDLESS = ("/v1/events", "/v1/blocks?from")
@@ -94,10 +96,16 @@ def observe(box: Sandbox) -> dict[str, list[str]]:
 
 def write(box: Sandbox, source: Path) -> None:
     """Takes the examples from a release's source, and makes a devnet for them."""
-    console = [block for name in ("api", "follower") for block in code_blocks(source / f"docs/{name}.md", "console")]
+    console = code_blocks(source / "docs/reference/api.md", "console")
     (box.folder / "console.txt").write_text("".join(re.findall(r"(?m)^\$ (.*\n)", "".join(console))))
-    (box.folder / "launch.json").write_text(json.dumps(code_blocks(source / "docs/operating.md", "sh")[:5], indent=1))
-    (box.folder / "pay.mjs").write_text("".join(code_blocks(source / "clients/typescript/README.md", "js")))
+    (box.folder / "launch.json").write_text(json.dumps(code_blocks(source / "docs/guide/launching.md", "sh"), indent=1))
+    guides = [code_blocks(source / f"docs/guide/{name}.md", "sh")[0] for name in GUIDES]
+    (box.folder / "guides.sh").write_text("".join(guides))
+    # The Python client's own tests run this.
+    (box.folder / "pay.py").write_text("\n".join(code_blocks(source / "docs/guide/python.md", "python")))
+    # The others are fragments.
+    paying, _, reading, _ = code_blocks(source / "clients/typescript/README.md", "js")
+    (box.folder / "pay.mjs").write_text(paying + reading)
     example = (source / "crates/client/src/lib.rs").read_text().split("```")[1].removeprefix("no_run")
     (box.folder / "pay.rs").write_text(re.sub(r"(?m)^//! ?(# )?", "", example))
     shutil.copytree(source / "crates/client/examples/deposits", box.folder / "deposits")
@@ -112,6 +120,10 @@ def check_commands(box: Sandbox) -> None:
     assert not losses, "\n".join(losses)
     run_typescript(box)
     run_rust(box)
+    if (box.folder / "guides.sh").exists():
+        # The fixture's chain has stood still since it was made, so no block has today's date yet.
+        said = box.run("source <(grep -v today.csv guides.sh)")
+        assert re.search(r"\+250 from .*INV-2027-0001", said), f"the guide's statement lacks its payment: {said}"
 
 
 def run_typescript(box: Sandbox) -> None:
@@ -153,6 +165,7 @@ def run_rust(box: Sandbox) -> None:
 def check_launch(box: Sandbox) -> None:
     """Three operators follow the guide, as it says to on one machine."""
     keys, balances, genesis, start, pay = json.loads((box.folder / "launch.json").read_text())
+    start = start.replace("sudo ", "")  # This namespace's user is root.
     operators = ["ana", "bo", "cy"]
     for node, name in enumerate(operators):
         own = keys.replace("ana.example:8600", f"127.0.0.1:{8600 + node}").replace(" ana", f" {name}")

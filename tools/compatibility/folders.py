@@ -8,10 +8,11 @@ from concurrent.futures import ThreadPoolExecutor
 from functools import partial
 from typing import Any
 
+import unfinished
 from sandbox import Sandbox, eventually, fetch, get, wait_for_height, wait_until_healthy
 
 VALIDATORS = range(4)
-FROM_SNAPSHOT, FOLLOWER, LATE_FOLLOWER = 3, 4, 5
+FROM_SNAPSHOT, FOLLOWER, LATE_FOLLOWER, LEAVER = 3, 4, 5, 6
 NODES = range(6)
 ACCOUNTS = ("shop", "customer", "supplier")
 REPLAY_WINDOW = 32
@@ -19,7 +20,7 @@ SOURCES = ",".join(f"127.0.0.1:{8700 + node}" for node in VALIDATORS)
 
 
 def start(box: Sandbox, node: int) -> None:
-    command = f"run --config {node}.toml" if node in VALIDATORS else f"follow --data-dir data-{node} --sources {SOURCES}"
+    command = f"run --config {node}.toml" if node in (*VALIDATORS, LEAVER) else f"follow --data-dir data-{node} --sources {SOURCES}"
     box.start(str(node), f"exec tidewater {command} --api 127.0.0.1:{8700 + node}" + " --from-snapshot" * (node == LATE_FOLLOWER))
 
 
@@ -49,28 +50,42 @@ def covers(new: Any, old: Any) -> bool:
     return bool(new == old)
 
 
+def remove_leaver(box: Sandbox) -> None:
+    box.run(f"tidewater propose --remove test-{LEAVER} --stake test-0=30 > proposal.json; mkdir approvals")
+    for node in VALIDATORS:
+        box.run(f"tidewater approve proposal.json --key test-{node}.key --out approvals/{node}.json --yes")
+    box.run("tidewater enact proposal.json approvals")
+    eventually("its release", lambda: "You may switch it off" in box.attempt(f"tidewater status --api 127.0.0.1:{8700 + LEAVER}").stdout)
+    box.stop(str(LEAVER))
+    shutil.rmtree(box.folder / f"data-{LEAVER}")
+    box.run("tidewater epochs")
+
+
 def write(box: Sandbox) -> None:
-    """Runs a chain until it has archived volumes, and two nodes have joined from snapshots. Saves its answers too."""
-    box.run("mkdir receipts; " + "; ".join(f"tidewater keygen account test-{name}.key" for name in ACCOUNTS))
+    """Runs a chain until it has archived volumes, its committee has changed, and two nodes have joined from snapshots. Saves its answers too."""
+    box.run("mkdir receipts; " + "; ".join(f"tidewater keygen account test-{name}.key" for name in (*ACCOUNTS, "payer", "payee")))
     addresses = [box.run(f"tidewater address test-{name}.key").strip() for name in ACCOUNTS]
     (box.folder / "balances.csv").write_text(f"# The opening balances\n{addresses[0]},1000000\n")
-    for node in VALIDATORS:
+    box.run("echo $(tidewater address test-payer.key),20000000 >> balances.csv")
+    for node in (*VALIDATORS, LEAVER):
         box.run(f"tidewater keygen validator test-{node}.key")
         box.run(f"tidewater entry --key test-{node}.key --name test-{node} --address 127.0.0.1:{8600 + node} > {node}.json")
         config = box.run("tidewater config")
         for key, value in {"key": f"test-{node}.key", "data_dir": f"data-{node}", "retain_blocks": REPLAY_WINDOW}.items():
             config = re.sub(rf"(?m)^{key} = .*", f"{key} = {json.dumps(value)}", config)
-        (box.folder / f"{node}.toml").write_text(config)
-    entries = " ".join(f"{node}.json=25" for node in VALIDATORS)
-    box.run(f"tidewater genesis --name test-keys-only --balances balances.csv --replay-window {REPLAY_WINDOW} {entries}")
-    for node in VALIDATORS:
+        (box.folder / f"{node}.toml").write_text(f"max_log_gb = 0\n{config}")
+    entries = " ".join(f"{node}.json=25" for node in (*VALIDATORS, LEAVER))
+    box.run(f"tidewater genesis --name test-keys-only --balances balances.csv --replay-window {REPLAY_WINDOW} --block-transfers 250 {entries}")
+    for node in (*VALIDATORS, LEAVER):
         box.run(f"tidewater init --config {node}.toml")
         start(box, node)
     start(box, FOLLOWER)
     wait_until_healthy(*VALIDATORS, FOLLOWER)
     pay(box, "archived", 24)
+    unfinished.begin_watch(box)
     archived = get(0, "/v1/status")["height"]
     eventually("all to drop those blocks", lambda: all(first_whole(node) > archived + REPLAY_WINDOW for node in VALIDATORS))
+    remove_leaver(box)
 
     box.stop(str(FROM_SNAPSHOT))
     shutil.rmtree(box.folder / f"data-{FROM_SNAPSHOT}")
@@ -99,6 +114,7 @@ def write(box: Sandbox) -> None:
         "statements": [(node, path, essence(fetch(node, path)["transfers"])) for node, path in pages],
     }
     (box.folder / "answers.json").write_text(json.dumps(answers))
+    unfinished.begin_payout(box)
     for node in NODES:
         box.stop(str(node), signal.SIGKILL if node % 2 else signal.SIGTERM)
 
@@ -144,3 +160,9 @@ def check(box: Sandbox) -> None:
     for node, path, transfers in old["statements"]:
         assert transfers and covers(fetch(node, f"{path}&min_height={old['height']}")["transfers"], transfers), f"node {node} has another {path}"
     pay(box, "today", 1)
+    if (epochs := box.folder / "epochs.bin").exists():
+        saved = epochs.read_bytes()
+        box.run("tidewater epochs")
+        assert epochs.read_bytes() == saved, "the epochs file has changed, and the committee has not"
+        unfinished.finish_watch(box)
+        unfinished.finish_payout(box)

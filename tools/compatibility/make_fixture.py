@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-"""Makes a fixture with a release's own program, in about two minutes: `make_fixture.py PROGRAM SOURCE VERSION.tar.xz`.
+"""Makes a fixture with a release's own program, in about five minutes: `make_fixture.py PROGRAM SOURCE VERSION.tar.xz`.
 
 PROGRAM is that release's `tidewater`, and SOURCE a checkout of it. Every key in the fixture is made here, and guards nothing.
 """

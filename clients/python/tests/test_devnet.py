@@ -7,6 +7,7 @@ import re
 import signal
 import subprocess
 import sys
+import tarfile
 import tempfile
 import unittest
 from pathlib import Path
@@ -164,6 +165,11 @@ class Devnet(unittest.IsolatedAsyncioTestCase):
         self.assertRegex(
             self.run_script("\n".join(blocks)), r"(?s)final at height.*paid 100 of 100.*received 250 for INV-6"
         )
+
+    def test_the_guides_program_of_release_0_2_0_runs(self):
+        with tarfile.open(PROJECT / "tools/compatibility/0.2.0.tar.xz") as fixture:
+            script = fixture.extractfile("examples/pay.py").read().decode()
+        self.assertRegex(self.run_script(script), r"(?s)final at height.*paid 100 of 100.*received 250 for INV-6")
 
     def test_a_forked_child_gets_an_error_and_does_not_hang(self):
         script = """
