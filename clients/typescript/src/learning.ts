@@ -4,7 +4,7 @@ import { epochOf, type Chain, type Epoch } from "./chain.js";
 import { items, readObject, u32 } from "./codec.js";
 import { Turns } from "./deadline.js";
 import { epochsFile, extendChain, hashOf } from "./epochs.js";
-import { ensure, Problem } from "./errors.js";
+import { attempt, ensure, Problem } from "./errors.js";
 import { EpochChangeProof, Hash, Header } from "./formats.js";
 import type { Api } from "./http.js";
 import type { Options } from "./options.js";
@@ -115,7 +115,8 @@ export class Epochs {
         .request(`/v1/epochs?from=${number + 1}`);
       more = page.more === true && items(page.proofs).length > 0;
       for (const unread of items(page.proofs)) {
-        const proof = EpochChangeProof.read(unread);
+        const proof = attempt(() => EpochChangeProof.read(unread));
+        ensure(proof, "NewProtocol", "an epoch change cannot be read; unless the node lies, upgrade this client");
         const follows = proof.change.epoch === number + 1 && proof.change.approved.proposal.previous === hash;
         // Its changes may part from ours at an earlier one.
         if (!follows && known.number > 0) return this.#download(api, this.chain.epochs[0]!);

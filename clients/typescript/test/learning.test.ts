@@ -45,6 +45,16 @@ test("a client fetches the epochs that a proof needs, and hands them over to be 
   assert.equal(kept.epochs.at(-1)!.hash, trustedHash);
 });
 
+test("a change of an unknown kind says to upgrade, and hides no earlier one", async (context) => {
+  const later = structuredClone(proofs[1]);
+  later.change.approved.proposal.changes.push({ lend_stake: 1 });
+  const node: Node = (url, request) =>
+    url.pathname === "/v1/epochs" ? [200, { proofs: [proofs[0], later], more: false }] : honest(url, request);
+  const [client, signal] = await strict(context, [node]);
+  await assert.rejects(client.height(signal), /NewProtocol.*upgrade this client/);
+  assert.equal(client.chain.epochs.length, 2);
+});
+
 test("with a trusted hash, retired keys give no height, no balance and no epoch", async (context) => {
   const founders: Node = (url, request) => (url.pathname === "/v1/epochs" ? honest : nodeAt(PAID_AT))(url, request);
   for (const [node, words] of [

@@ -21,6 +21,7 @@ use tidewater_chain::{
 };
 use tokio::time::timeout;
 
+use crate::epochs_page::UnreadPage;
 use crate::location::Location;
 use crate::transport::{Link, Outgoing, Pool};
 use crate::{BadUrl, Fault, Frames, Lines, Submitter, within};
@@ -133,7 +134,7 @@ impl Endpoint {
 
     /// A page of the epoch changes, from that to epoch `from` on.
     pub async fn epochs(&self, from: EpochNumber) -> Result<EpochsPage, Fault> {
-        self.get(&format!("/v1/epochs?from={from}")).await
+        self.get::<UnreadPage>(&format!("/v1/epochs?from={from}")).await?.read()
     }
 
     /// An account's balance.

@@ -77,6 +77,11 @@ pub enum Fault {
     /// The chain has moved on to a protocol that this build lacks.
     #[error("proves that the chain has moved on to protocol version {0}; upgrade this program")]
     NewProtocol(u16),
+    /// It has an epoch change that this build cannot read, and so cannot check.
+    #[error(
+        "has an epoch change that cannot be read here; unless it lies, the chain has moved on, so upgrade this program"
+    )]
+    UnknownChange,
     /// Its proof fails.
     #[error("sent a false proof: {0}")]
     Forged(#[source] ProofError),

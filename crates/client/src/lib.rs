@@ -47,6 +47,7 @@ mod dead_ends;
 mod endpoint;
 mod epoch_survey;
 mod epochs;
+mod epochs_page;
 mod error;
 mod expiry;
 mod failover;

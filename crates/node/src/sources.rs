@@ -49,12 +49,14 @@ impl Sources {
 
     /// Never returns. Asks again and again for as long as the validator `is_lost`.
     pub(crate) async fn follow(&self, is_lost: impl AsyncFn() -> bool) {
+        let mut reported = String::new();
         loop {
             sleep(self.interval()).await;
             if is_lost().await
                 && let Err(error) = self.0.sync_epochs().await
+                && std::mem::replace(&mut reported, error.to_string()) != reported
             {
-                tracing::debug!(%error, "no source says which epoch is the latest");
+                tracing::warn!(%error, "no source says which epoch is the latest");
             }
         }
     }

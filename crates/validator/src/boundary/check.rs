@@ -4,7 +4,7 @@ use std::sync::Arc;
 
 use tidewater_chain::{
     ApprovedProposal, Chain, Domain, EndProof, Epoch, EpochChange, EpochChangeProof, EpochError, EpochNumber,
-    Hash, ProposalError, ValidatorId, Verifier,
+    Hash, PROTOCOL, Parameter, Proposal, ProposalError, ValidatorId, Verifier, proves_some_change,
 };
 
 use super::Document;
@@ -59,35 +59,45 @@ impl EpochCheck {
     }
 }
 
+/// Whether our rules can judge it. A later protocol may allow more, or have kinds of change that we cannot even decode.
+fn is_ours(proposal: &Proposal) -> bool {
+    !proposal.settings().any(|it| matches!(it, Parameter::Protocol(version) if version > PROTOCOL))
+}
+
 fn check_document(verifier: &dyn Verifier, document: Document, bytes: &[u8]) -> Option<Finding> {
     let chain = verifier.chain();
     Some(match document {
         Document::Proposal(hash) => {
-            let approved: ApprovedProposal = borsh::from_slice(bytes).ok()?;
+            let readable =
+                borsh::from_slice(bytes).ok().filter(|it: &ApprovedProposal| is_ours(&it.proposal));
+            let Some(approved) = readable else { return Some(Finding::Unusable) };
             (approved.proposal.hash(&chain.id()) == hash).then(|| check_proposal(chain, approved))?
         }
         Document::Change(hash) => {
             (Hash::of(&[&Domain::Epoch.message(&chain.id(), &()), bytes]) == hash).then_some(())?;
-            // A later protocol may have kinds of change that we cannot even decode.
-            let Ok(change) = borsh::from_slice::<EpochChange>(bytes) else {
+            let readable =
+                borsh::from_slice(bytes).ok().filter(|it: &EpochChange| is_ours(&it.approved.proposal));
+            let Some(change) = readable else {
                 return Some(Finding::NewChange(hash));
             };
             match chain
                 .epoch(change.epoch.checked_sub(1)?.into())
                 .map(|epoch| change.approved.check(chain, epoch))
             {
-                Some(Err(ProposalError::NewProtocol(_))) => Finding::NewChange(hash),
                 Some(Ok(_)) => Finding::Change(Arc::new(change)),
                 Some(Err(error)) => refusal(&error),
                 None => Finding::Unusable,
             }
         }
         Document::Proof(number) => {
-            let proof =
-                borsh::from_slice(bytes).ok().filter(|it: &EpochChangeProof| it.change.epoch == number)?;
+            let readable = borsh::from_slice(bytes).ok();
+            let Some(proof) = readable.filter(|it: &EpochChangeProof| is_ours(&it.change.approved.proposal))
+            else {
+                return proves_some_change(verifier, number, bytes).then_some(Finding::NewEpoch(number));
+            };
+            (proof.change.epoch == number).then_some(())?;
             match chain.check_change(proof, verifier) {
                 Ok(epoch) => Finding::Epoch(Box::new(epoch)),
-                Err(EpochError::Proposal(ProposalError::NewProtocol(_))) => Finding::NewEpoch(number),
                 Err(EpochError::Proposal(error)) => refusal(&error),
                 Err(_) => Finding::Forged,
             }
@@ -112,12 +122,12 @@ fn refusal(error: &ProposalError) -> Finding {
 #[cfg(test)]
 mod tests {
     use tidewater_chain::testing::TestChain;
-    use tidewater_chain::{Announcement, Change, Parameter};
+    use tidewater_chain::{Announcement, Change, Header};
 
     use super::*;
 
-    /// What is made of a truly final change, whose kind is encoded as `tag`.
-    fn finding_for(tag: u8) -> Finding {
+    /// What is made of a truly final change, whose kind is encoded as `tag`, once its proof has been `altered`.
+    fn finding_for(tag: u8, by_suffix: bool, altered: impl Fn(&mut Vec<u8>)) -> Finding {
         let (test, part) = (TestChain::new(&[1; 4]), Change::SetStake { member: 0, stake: 2 });
         let (id, encoded) = (test.chain.id(), borsh::to_vec(&part).unwrap());
         let proposal = test.propose(vec![part, Change::Set(Parameter::Protocol(2))]);
@@ -128,14 +138,39 @@ mod tests {
         let Announcement::Reconfiguration(mut proof) = block else { unreachable!() };
         proof.header.register = Hash::of(&[&Domain::Epoch.message(&id, &()), &bytes]);
         proof.finality = test.finality(proof.header.id(&id));
-        bytes.extend(borsh::to_vec(&Announcement::Reconfiguration(proof)).unwrap());
+        let boundary = Header { slot: 2_000, height: change.boundary_height, ..Header::GENESIS };
+        let header = boundary.suffix(&id, 2_001, 1, proof.header.register);
+        let block = match by_suffix {
+            true => Announcement::Suffix { header, finality: test.finality(header.id(&id)) },
+            false => Announcement::Reconfiguration(proof),
+        };
+        bytes.extend(borsh::to_vec(&block).unwrap());
+        altered(&mut bytes);
         EpochCheck { from: 1, task: Task::Fetched(Document::Proof(1), bytes) }.run(&*test.chain).finding
     }
 
     #[test]
-    #[should_panic(expected = "an honest peer is taken for a forger")]
     fn a_final_change_of_an_unknown_kind_is_no_forgery() {
-        assert!(matches!(finding_for(2), Finding::Epoch(_)));
-        assert!(!matches!(finding_for(200), Finding::Forged), "an honest peer is taken for a forger");
+        for by_suffix in [false, true] {
+            assert!(matches!(finding_for(2, by_suffix, |_| {}), Finding::Epoch(_)));
+            let finding = finding_for(200, by_suffix, |_| {});
+            assert!(matches!(finding, Finding::NewEpoch(1)), "an honest peer is taken for a forger");
+        }
+    }
+
+    #[test]
+    fn a_change_of_an_unknown_kind_that_is_not_proven_final_is_a_forgery() {
+        let alterations: [fn(&mut Vec<u8>); 4] =
+            [|it| it[20] ^= 1, |it| *it.last_mut().unwrap() ^= 1, |it| it.push(0), |it| it.truncate(9)];
+        for (by_suffix, altered) in alterations.into_iter().flat_map(|it| [(false, it), (true, it)]) {
+            assert!(matches!(finding_for(200, by_suffix, altered), Finding::Forged));
+        }
+    }
+
+    #[test]
+    fn a_peer_that_offers_a_proposal_of_an_unknown_kind_is_no_forger() {
+        let task = Task::Fetched(Document::Proposal(Hash::ZERO), b"of a new kind".into());
+        let checked = EpochCheck { from: 1, task }.run(&*TestChain::new(&[1; 4]).chain);
+        assert!(matches!(checked.finding, Finding::Unusable));
     }
 }
