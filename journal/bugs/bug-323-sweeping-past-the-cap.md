@@ -10,4 +10,9 @@
 
 **The cost.** At the cap, fees can be swept only to an account that exists.
 
-**Still open.** A leader that is Byzantine, or of release 0.2.0, can include such a transfer, if the fee account's holder signs it. To forbid that takes a new protocol. `no_valid_block_passes_the_cap_by_sweeping_the_fee_account` is expected to fail.
+**Other leaders.** One that is Byzantine, or of release 0.2.0, could still include such a transfer. Now a validator votes for such a block only once a fifth of the stake has, which liars alone cannot bring about. Until then it lets the slot time out.
+`a_block_that_sweeps_the_fee_account_past_the_cap_gets_no_vote_…` fails without that. It replaces an expected failure that wanted the block to be invalid.
+
+That would have taken protocol 3. It would have protected no chain until that chain enacted it, and would then have shut out every released client. A withheld vote is always safe, and needs neither.
+
+**What remains.** While validators of 0.2.0 and liars have a fifth of the stake together, such a block can pass. While they have less, a leader of 0.2.0 that includes the transfer loses the rest of its window, until the transfer expires.

@@ -66,7 +66,7 @@ impl Totals {
     }
 
     /// As [`Self::pay`], for a transfer that is in no block yet. The fee account may open again beyond the cap, so to empty it
-    /// makes no room for another. A block that takes that room is valid all the same.
+    /// makes no room for another. A block that takes that room is valid, but [gets no vote](crate::Ledger::is_admissible).
     #[inline]
     pub fn admit(
         &mut self,
@@ -76,15 +76,25 @@ impl Totals {
     ) -> Result<[u64; 2], Rejection> {
         let mut next = *self;
         let after = next.pay(money, payment, before)?;
-        if before[1] == 0
-            && after[1] > 0
-            && money.fee_account == Some(payment.sender)
-            && money.max_accounts.is_some_and(|most| next.accounts > most.into())
-        {
+        if next.has_swept_past_cap(money, payment, [before[1], after[1]]) {
             return Err(Rejection::TooManyAccounts);
         }
         *self = next;
         Ok(after)
+    }
+
+    /// Whether `payment`, which has just been counted, is one that [`Self::admit`] refuses. These are its receiver's balances.
+    #[inline]
+    pub(crate) fn has_swept_past_cap(
+        &self,
+        money: &Money,
+        payment: &Payment,
+        [before, after]: [u64; 2],
+    ) -> bool {
+        before == 0
+            && after > 0
+            && money.fee_account == Some(payment.sender)
+            && money.max_accounts.is_some_and(|most| self.accounts > most.into())
     }
 
     /// Counts `payment` between a sender and a receiver that hold these sums, and returns what it leaves them. An error changes nothing.

@@ -191,10 +191,3 @@ fn admission_and_leaders_do_not_let_the_fee_account_pass_its_place_beyond_the_ca
         );
     }
 }
-
-#[test]
-#[should_panic(expected = "a Byzantine leader can pass the cap")]
-fn no_valid_block_passes_the_cap_by_sweeping_the_fee_account() {
-    let (ledger, mut draft, id, payment) = sweep(0);
-    assert!(ledger.apply(&mut draft, &id, &payment).is_err(), "a Byzantine leader can pass the cap");
-}

@@ -156,6 +156,9 @@ impl Ledger {
             true => draft.changes.totals.admit(&draft.changes.money, payment, before)?,
             false => draft.changes.totals.pay(&draft.changes.money, payment, before)?,
         };
+        if draft.changes.totals.has_swept_past_cap(&draft.changes.money, payment, [before[1], received]) {
+            draft.changes.is_admissible = false;
+        }
         draft.changes.set_balance(sender, left);
         draft.changes.set_balance(receiver, received);
         draft.changes.spend(hash, spending);
