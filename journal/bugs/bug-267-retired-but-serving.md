@@ -12,7 +12,12 @@
 
 **The cost.** `tidewater validators` must be pointed at another node than a retired one.
 
-**Other ways, and wrong guesses.** A guard for the retired alone was not enough: the second test showed that a leaver with an empty disk never retires, and named the founders. To refuse whenever a node does not serve would take the table from operators in a launch or a stall. So one that is behind on its own disk can still name the committee before, with its epoch.
+**Other ways, and wrong guesses.** A guard for the retired alone was not enough: the second test showed that a leaver with an empty disk never retires, and named the founders. To refuse whenever a node does not serve would take the table from operators in a launch or a stall.
 Retirement is still a flag beside `Life`, and not one of its states.
 
 **Open streams.** A model that tested the fix, and wrote none of it, read that `/v1/events` stayed open and silent at a retirement. It now ends, and `a_stream_of_events_ends_when_the_validator_retires` fails without that.
+A stream of blocks did the same, and now ends after the last block: `a_stream_of_blocks_ends_after_the_last_…`.
+
+**One change behind.** A node that is cut off, or has just started, may not know of a change at all, so no guard on what it knows is enough. `/v1/validators` now passes a read barrier, as a balance does, and `min_height=0` asks for a committee of any age. `status` and the dashboard ask so.
+That answer and `/v1/members`, which is one node's view, name the next committee as soon as the node knows that the epoch has ended. `a_node_that_is_one_change_behind_…` fails without these.
+The cost: a plain `/v1/validators` is `catching_up` before a launch, in most stalls, and at a validator that is no member.

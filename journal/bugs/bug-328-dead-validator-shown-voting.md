@@ -10,4 +10,8 @@
 
 **The cost.** After a restart in a stall, a live member that sends no vote is "none seen".
 
-**Still open.** A model that tested the fix, and wrote none of it, paused the node that is asked while another died. It showed a vote of 1 s ago for one of 27 s, for votes are dated when they are read. No fix has been tried. `a_node_that_was_paused_shows_no_new_vote_of_a_dead_validator` is expected to fail.
+**After a pause.** A model that tested the fix, and wrote none of it, paused the node that is asked while another died. It showed a vote of 1 s ago for one of 27 s, for votes were dated when they were read.
+Now what is read within 2 s after a silence of three slots is dated at that silence's start. Votes and certificates each have their own silences. `a_node_that_was_paused_shows_no_new_vote_of_a_dead_validator` was expected to fail, and passes.
+The cost: for those 2 s a live validator's last vote is shown as too old, and in a stall by up to about 3 s.
+
+To date a vote by its slot was the other way. But skipped slots have no fixed length, and blocks' dates leap after a stall.

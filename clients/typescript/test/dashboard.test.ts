@@ -85,7 +85,7 @@ test("the dashboard", TIMEOUT, async (context) => {
       const behind = { phase: "catching_up", serving: false, slot: 10, finalized_slot: 5000, name: name(0) };
       const status = { ...(await get("/v1/status")), ...behind, silent, heard_stake: 719, total_stake: 1200 };
       await page.route("**/v1/status", (route) => route.fulfill({ json: status }));
-      await page.route("**/v1/validators", (route) => route.fulfill({ json: { validators } }));
+      await page.route("**/v1/validators*", (route) => route.fulfill({ json: { validators } }));
       const table = await get("/v1/members");
       const row = (id: number) => ({ ...table.members[0], id, name: name(id), evidence: Number(id === 7) });
       const members = validators.map(({ id }) => row(id));

@@ -74,7 +74,7 @@ pub struct Progress {
     /// Whether the backend takes its chain to be current.
     serving: AtomicBool,
     /// Whether it no longer follows the chain.
-    pub(crate) is_retired: AtomicBool,
+    pub(crate) is_retired: watch::Sender<bool>,
     disk: Mutex<Disk>,
     pub(crate) vigil: Vigil,
     /// The last block that the archive can prove final. It trails the last one announced by up to two syncs.
@@ -96,7 +96,7 @@ impl Progress {
         let progress = Self {
             caught_up: false.into(),
             serving: false.into(),
-            is_retired: false.into(),
+            is_retired: watch::Sender::new(false),
             disk: Mutex::new(if height == 0 { Disk::Lost } else { Disk::Kept }),
             vigil: Vigil::new(uptime()),
             archived: watch::Sender::new(height),
@@ -199,9 +199,9 @@ impl Progress {
         *self.events.lock() = broadcast::Sender::new(MAX_UNREAD_EVENTS);
     }
 
-    /// The backend no longer follows the chain, so those who wait for a transfer or for events must ask elsewhere.
+    /// The backend no longer follows the chain, so those who wait for a transfer, a block or events must ask elsewhere.
     pub fn retire(&self) -> anyhow::Result<()> {
-        self.is_retired.store(true, SeqCst);
+        self.is_retired.send_replace(true);
         self.end_events();
         self.notify(Notice::DroppedAll(Admission::CatchingUp))
     }

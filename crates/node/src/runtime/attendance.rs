@@ -1,8 +1,8 @@
 //! Who has voted, and who has missed its slots. It is for operators to read, and decides nothing.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, VecDeque};
 use std::sync::Arc;
-use std::time::Instant;
+use std::time::{Duration, Instant};
 
 use parking_lot::{MappedMutexGuard, Mutex, MutexGuard};
 use tidewater_api::Seen;
@@ -11,6 +11,27 @@ use tidewater_net::Survey;
 
 /// A longer run of skipped slots is a stall, and says nothing of its leaders.
 const LONGEST_RUN_COUNTED: usize = 1024;
+
+/// So many slots with no news may be our own pause or partition. What it has held up is read within so long after it.
+const SILENT_SLOTS: u32 = 3;
+const BACKLOG_TIME: Duration = Duration::from_secs(2);
+
+/// Dates one kind of news. What comes just after a silence may be as old as that silence, and is dated so.
+#[derive(Default)]
+struct Dater {
+    last_read: Option<Instant>,
+    /// When each recent silence began and ended.
+    silences: VecDeque<(Instant, Instant)>,
+}
+
+impl Dater {
+    fn date(&mut self, now: Instant, slot_time: Duration) -> Instant {
+        let since = self.last_read.replace(now).filter(|&it| now > it + slot_time * SILENT_SLOTS);
+        self.silences.extend(since.map(|since| (since, now)));
+        self.silences.retain(|&(_, ended)| now < ended + BACKLOG_TIME);
+        self.silences.front().map_or(now, |&(since, _)| since)
+    }
+}
 
 #[derive(Clone, Copy, Default)]
 struct Record {
@@ -21,7 +42,16 @@ struct Record {
     since: Slot,
 }
 
+impl Record {
+    fn on_vote(&mut self, at: Instant) {
+        self.voted_at = self.voted_at.max(Some(at));
+    }
+}
+
+#[derive(Default)]
 struct Records {
+    votes: Dater,
+    certificates: Dater,
     by_index: Vec<Record>,
     /// The latest epoch whose new keys have had their records cleared.
     epoch: usize,
@@ -36,7 +66,10 @@ impl Attendance {
     pub(super) fn new(chain: Arc<Chain>) -> Self {
         Self {
             chain,
-            records: Mutex::new(Records { by_index: vec![Record::default(); MAX_VALIDATORS], epoch: 0 }),
+            records: Mutex::new(Records {
+                by_index: vec![Record::default(); MAX_VALIDATORS],
+                ..Records::default()
+            }),
         }
     }
 
@@ -57,17 +90,24 @@ impl Attendance {
 
     /// A certificate has only the first votes to come, so one that is far away is known by those that it sends here.
     pub(super) fn on_votes(&self, voters: impl IntoIterator<Item = ValidatorId>, now: Instant) {
-        let mut records = self.records();
-        voters.into_iter().for_each(|id| records[usize::from(id)].voted_at = Some(now));
+        for id in voters {
+            let at = self.records.lock().votes.date(now, self.chain.slot_time());
+            self.records()[usize::from(id)].on_vote(at);
+        }
     }
 
-    pub(super) fn on_certified(&self, certificate: &Certificate) {
-        let (slot, now) = (certificate.claim.slot(), Instant::now());
+    pub(super) fn on_own_vote(&self, me: ValidatorId) {
+        self.records()[usize::from(me)].on_vote(Instant::now());
+    }
+
+    pub(super) fn on_certified(&self, certificate: &Certificate, now: Instant) {
+        let (slot, at) =
+            (certificate.claim.slot(), self.records.lock().certificates.date(now, self.chain.slot_time()));
         let (committee, mut records) = (self.chain.committee(slot), self.records());
         for id in certificate.parts().flat_map(|(_, sum)| committee.ids_of(&sum.signers)) {
             let record = &mut records[usize::from(id)];
             if slot >= record.since {
-                record.voted_at = Some(now);
+                record.on_vote(at);
             }
         }
     }
@@ -115,4 +155,17 @@ fn a_new_key_does_not_inherit_what_was_seen_under_its_index() {
     assert_eq!(have_voted(), [true, false]);
     attendance.on_votes([1], Instant::now());
     assert_eq!(have_voted(), [true, true]);
+}
+
+#[test]
+fn what_a_silence_has_held_up_is_dated_before_it_and_later_votes_are_not() {
+    let test = tidewater_chain::testing::TestChain::new(&[1; 3]);
+    let (attendance, start) = (Attendance::new(test.chain.clone()), Instant::now());
+    let at = |tenths| start + Duration::from_millis(100) * tenths;
+    for tenths in [0, 270, 271] {
+        attendance.on_votes([1], at(tenths));
+        attendance.on_certified(&test.certificate(tidewater_chain::Claim::Skip(1), &[0, 2]), at(tenths));
+    }
+    (272..=290).for_each(|tenths| attendance.on_votes([0], at(tenths)));
+    assert_eq!([0, 1, 2].map(|id| attendance.records()[id].voted_at), [290, 0, 0].map(|it| Some(at(it))));
 }

@@ -78,7 +78,7 @@ async fn answers_that_never_change_keep_to_a_share_of_the_line() {
     let mut cluster = Cluster::new(60);
     cluster.configs[0].api_blocks_mb_per_s = 1.try_into().unwrap();
     cluster.start(0);
-    for path in ["/v1/genesis", "/v1/validators", "/openapi.json"] {
+    for path in ["/v1/genesis", "/v1/validators?min_height=0", "/openapi.json"] {
         let (began, mut bytes) = (Instant::now(), 0);
         while bytes < 400_000 {
             bytes += cluster.get(0, path).await.0.body().len();

@@ -76,10 +76,13 @@ async fn every_route_refuses_a_query_parameter_that_it_does_not_know() {
 async fn a_validator_that_hears_nobody_says_only_that() {
     let mut cluster = Cluster::new(4);
     cluster.start(0);
-    for path in ["/health", "/v1/slots/1", "/v1/blocks?from=1", "/v1/evidence", "/v1/events"] {
+    for path in
+        ["/health", "/v1/slots/1", "/v1/blocks?from=1", "/v1/evidence", "/v1/events", "/v1/validators"]
+    {
         assert_eq!(cluster.get(0, path).await.code(), Code::CatchingUp, "{path}");
     }
-    for path in ["/", "/metrics", "/openapi.json", "/v1/status", "/v1/genesis", "/v1/validators"] {
+    for path in ["/", "/metrics", "/openapi.json", "/v1/status", "/v1/genesis", "/v1/validators?min_height=0"]
+    {
         assert_eq!(cluster.get(0, path).await.0.status(), 200, "{path}");
     }
 }

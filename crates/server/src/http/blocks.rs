@@ -90,10 +90,10 @@ pub(super) async fn follow(
     }
     let form = Form::new(&headers, query.transfers, query.descendants);
     let blocks = unfold((api, query.from.max(1)), move |(api, height)| async move {
-        if form.transfers {
-            api.node.archived(height).await;
-        } else {
-            api.node.provable(height).await;
+        tokio::select! {
+            _ = api.node.archived(height), if form.transfers => {}
+            _ = api.node.provable(height), if !form.transfers => {}
+            () = api.node.retired_below(height) => return None,
         }
         loop {
             match read(&api, height, form).await {

@@ -4,10 +4,10 @@ use std::collections::BTreeMap;
 use std::time::{Duration, Instant};
 
 use axum::body::Bytes;
-use axum::extract::State;
+use axum::extract::{Query, State};
 use axum::response::Response;
 use parking_lot::Mutex;
-use tidewater_api::{Code, MemberStatus, Members, Problem, Validators};
+use tidewater_api::{BarrierQuery, Code, MemberStatus, Members, MinHeightQuery, Problem, Validators};
 use tidewater_chain::{Epoch, EpochNumber};
 
 use super::failure::Reply;
@@ -26,9 +26,17 @@ pub(super) struct Written {
 }
 
 /// The present validators, their keys and their stake.
-#[utoipa::path(get, path = "/v1/validators", tag = "chain",
+///
+/// It is as up to date as a balance. With `min_height=0` it is the last committee that the node knows to have begun.
+#[utoipa::path(get, path = "/v1/validators", tag = "chain", params(MinHeightQuery),
     responses((status = 200, description = "The committee", body = Validators)))]
-pub(super) async fn validators(State(api): Shared) -> Reply<Response> {
+pub(super) async fn validators(State(api): Shared, Query(query): Query<MinHeightQuery>) -> Reply<Response> {
+    if query.min_height.is_none() {
+        api.node.check_serving()?;
+    }
+    if api.node.needs_barrier(query) {
+        api.node.barrier(BarrierQuery::default()).await?;
+    }
     let epoch = present(&api.node)?;
     let write = || (epoch.number, to_json(&Validators::from(epoch)));
     Ok(api.document(&recall(&api.committee.validators, |&number| number == epoch.number, write)).await)
@@ -55,7 +63,7 @@ fn recall<T>(
 
 /// Operators need these answers most when a node does not serve, so it refuses them only if it knows that they may be old.
 fn present(node: &Service) -> Result<&Epoch, Problem> {
-    let epoch = node.chain.epoch_at_height(node.height() + 1);
+    let (chain, epoch) = (&node.chain, node.chain.epoch_at_height(node.height() + 1));
     // One change may still lie ahead, but hardly for one that is fetching the chain anew.
     let ahead = if node.has_lost_disk() && !node.is_caught_up() { 0 } else { 1 };
     if node.is_retired() {
@@ -63,10 +71,12 @@ fn present(node: &Service) -> Result<&Epoch, Problem> {
             Code::CatchingUp,
             "it has left the committee, and no longer follows the chain; ask another node",
         ))
-    } else if node.chain.latest_epoch().number > epoch.number + ahead {
+    } else if chain.latest_epoch().number > epoch.number + ahead {
         Err(explain(Code::CatchingUp, "the committee has changed since its last block"))
     } else {
-        Ok(epoch)
+        // An epoch's end can be known long before its last block is here.
+        let number = u64::from(epoch.number);
+        Ok(chain.timeline().end_of(number).and(chain.epoch(number + 1)).unwrap_or(epoch))
     }
 }
 

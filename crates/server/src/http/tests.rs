@@ -57,6 +57,35 @@ async fn a_stream_of_events_ends_when_the_validator_retires() {
 }
 
 #[tokio::test(start_paused = true)]
+async fn a_stream_of_blocks_ends_after_the_last_when_the_validator_retires() {
+    for path in ["/v1/blocks?from=1", "/v1/blocks?from=1&transfers=false"] {
+        let scene = Scene::new().await;
+        let blocks = scene.ask(Asker::default(), path, None).await;
+        scene.backend.progress.retire().unwrap();
+        let text = whole(blocks).await;
+        assert_eq!(text.iter().filter(|&&byte| byte == b'\n').count(), 1);
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_node_that_is_one_change_behind_does_not_name_the_old_committee() {
+    use tidewater_chain::{Change, Parameter};
+
+    let scene = Scene::new().await;
+    let epoch = async |path| {
+        let text = whole(scene.ask(Asker::default(), path, None).await).await;
+        serde_json::from_slice::<serde_json::Value>(&text).unwrap()["epoch"].as_u64()
+    };
+    assert_eq!((epoch("/v1/validators").await, epoch("/v1/validators?min_height=0").await), (None, Some(0)));
+    scene.backend.barriers.add_permits(1);
+    assert_eq!(epoch("/v1/validators").await, Some(0));
+
+    let height = scene.test.change(vec![Change::Set(Parameter::Protocol(2))]).first_height - 1;
+    scene.test.chain.on_final(&Header { slot: height, height, ..Header::GENESIS });
+    assert_eq!([epoch("/v1/validators?min_height=0").await, epoch("/v1/members").await], [Some(1); 2]);
+}
+
+#[tokio::test(start_paused = true)]
 async fn a_recent_barrier_vouches_for_a_plain_balance_and_a_block_that_is_dated_now_does_not() {
     let scene = Scene::new().await;
     let (chain_id, now) = (scene.test.chain.id(), UNIX_EPOCH.elapsed().unwrap().as_millis() as u64);

@@ -84,7 +84,12 @@ impl Service {
     }
 
     pub(crate) fn is_retired(&self) -> bool {
-        self.progress.is_retired.load(SeqCst)
+        *self.progress.is_retired.borrow()
+    }
+
+    /// Waits until it is known that the block at `height` will never be here.
+    pub(crate) async fn retired_below(&self, height: Height) {
+        let _ = self.progress.is_retired.subscribe().wait_for(|&it| it && self.height() < height).await;
     }
 
     pub(crate) fn has_lost_disk(&self) -> bool {

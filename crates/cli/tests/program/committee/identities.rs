@@ -48,7 +48,6 @@ fn a_replaced_key_does_not_take_its_successors_address() {
 }
 
 #[test]
-#[should_panic(expected = "it shows a vote after the death")]
 fn a_node_that_was_paused_shows_no_new_vote_of_a_dead_validator() {
     let mut chain = Chain::founded(&[1, 1, 18], 0, "");
     chain.goes_on();

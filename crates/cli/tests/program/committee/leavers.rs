@@ -116,7 +116,7 @@ fn blocks_of_an_earlier_committee_that_all_have_lost_are_restored_from_a_followe
     chain.propose("--remove v2", 0..2);
     let boundary = chain.enact();
     let names_no_committee = |chain: &Chain| {
-        for path in ["/v1/validators", "/v1/members"] {
+        for path in ["/v1/validators", "/v1/validators?min_height=0", "/v1/members"] {
             eventually("it names no committee", || chain.get(2, path).contains(r#""code":"catching_up""#));
         }
     };

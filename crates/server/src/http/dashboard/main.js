@@ -30,7 +30,7 @@ async function pollStatus() {
   if ((chainId ??= status.chain_id) !== status.chain_id) return location.reload();
   if (!committee || committee.epoch < status.epoch) {
     // One that has left, or is far behind, has a status but names no committee.
-    committee = await get("v1/validators").catch(() => ({ epoch: -1, validators: [] }));
+    committee = await get("v1/validators?min_height=0").catch(() => ({ epoch: -1, validators: [] }));
     committee.validators.sort((a, b) => b.stake - a.stake);
   }
   document.body.classList.remove("stale");
