@@ -77,7 +77,9 @@ fn check_folder(chain: &Chain, config: &Config) -> Result<()> {
 /// A disk that is old or empty does not know the latest members. With sources it soon will, so then this only warns.
 fn check_moved(chain: &Chain, config: &Config) -> Result<()> {
     let entries = || chain.epochs().flat_map(|epoch| epoch.committee.entries());
-    for name in config.moved.keys().filter(|&name| entries().all(|(_, entry)| entry.name != *name)) {
+    let is_known =
+        |name: &String| entries().any(|(_, it)| it.name == *name || it.vote_key.to_string() == *name);
+    for name in config.moved.keys().filter(|name| !is_known(name)) {
         ensure!(
             !config.sources.is_empty(),
             "no validator known here is named {name:?}; correct `moved` in the config, or if it has joined since, set `sources`"

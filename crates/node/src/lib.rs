@@ -18,6 +18,7 @@ mod hooks;
 mod identity;
 mod keepsakes;
 mod key_file;
+mod moved;
 mod names;
 mod node;
 mod operator;

@@ -1,6 +1,5 @@
 //! Keeps the links in step with the committee: who holds each validator index, with what stake, and where.
 
-use std::collections::BTreeMap;
 use std::net::{IpAddr, Ipv4Addr, Ipv6Addr, SocketAddr, UdpSocket};
 use std::sync::Arc;
 use std::sync::mpsc::{Receiver, RecvTimeoutError};
@@ -11,6 +10,7 @@ use tidewater_chain::{Chain, Committee, Entry, ValidatorId};
 use tidewater_net::{Network, Peer};
 
 use crate::Config;
+use crate::moved::Moved;
 use crate::names::Names;
 use crate::sightings::Sightings;
 
@@ -28,20 +28,9 @@ struct Listing<'a> {
 }
 
 impl<'a> Listing<'a> {
-    /// One for each index. A name in `moved` means the latest keys that have had it.
-    fn all(chain: &'a Chain, moved: &'a BTreeMap<String, String>) -> Vec<Self> {
-        let (mut entries, mut named) = (BTreeMap::new(), BTreeMap::new());
-        for committee in chain.epochs().map(|epoch| &epoch.committee) {
-            for (id, entry) in committee.entries() {
-                entries.insert(id, entry);
-                named.insert(&entry.name, id);
-            }
-        }
-        let list = |(id, entry): (_, &'a Entry)| Self {
-            entry,
-            moved: moved.get(&entry.name).filter(|_| named[&entry.name] == id),
-        };
-        entries.into_iter().map(list).collect()
+    /// One for each index.
+    fn all(chain: &'a Chain, moved: &'a Moved) -> Vec<Self> {
+        moved.entries(chain).map(|(entry, moved)| Self { entry, moved }).collect()
     }
 
     fn host(&self) -> String {
@@ -63,7 +52,7 @@ pub(crate) fn listen_address(chain: &Chain, me: ValidatorId, config: &Config) ->
     if let Some(listen) = config.listen {
         return Ok(listen);
     }
-    let address = Listing::all(chain, &config.moved)[usize::from(me)].host();
+    let address = Listing::all(chain, &Moved::recall(chain, me, config))[usize::from(me)].host();
     let port = address.rsplit_once(':').and_then(|(_, port)| port.parse().ok());
     let port =
         port.with_context(|| format!("our address {address:?} has no port; set `listen` in the config"))?;
@@ -78,7 +67,7 @@ pub(crate) struct Peers {
     chain: Arc<Chain>,
     me: ValidatorId,
     own_key: [u8; 32],
-    moved: BTreeMap<String, String>,
+    moved: Moved,
     names: Names,
     sightings: Sightings,
 }
@@ -90,7 +79,8 @@ impl Peers {
         roster: &Committee,
         (config, listen): (&Config, SocketAddr),
     ) -> (Self, Vec<Peer>) {
-        let listings = Listing::all(chain, &config.moved);
+        let moved = Moved::recall(chain, me, config);
+        let listings = Listing::all(chain, &moved);
         let ours = &listings[usize::from(me)];
         let prefers_ipv6 =
             listen.is_ipv6() && (!listen.ip().is_unspecified() || ours.host().starts_with('['));
@@ -105,7 +95,7 @@ impl Peers {
         }));
         sightings.add_to(&mut peers);
         let own_key = ours.entry.link_key.0;
-        (Self { chain: chain.clone(), me, own_key, moved: config.moved.clone(), names, sightings }, peers)
+        (Self { chain: chain.clone(), me, own_key, moved, names, sightings }, peers)
     }
 
     /// Runs until the sender of `rosters` is dropped. Each is all the validators that matter from then on.

@@ -34,11 +34,28 @@ fn replaced_and_moved(to: u16) -> Chain {
 }
 
 #[test]
-#[should_panic(expected = "it is back at its entry's address")]
 fn a_validator_that_has_moved_stays_there_when_its_key_is_replaced() {
-    let chain = replaced_and_moved(3);
-    let address = format!("127.0.0.1:{}", chain.port(3));
-    assert_eq!(chain.status(1)["links"]["addresses"][0], address, "it is back at its entry's address");
+    let mut chain = Chain::founded(&[9, 1], 3, "");
+    let config = chain.folder.read("v1/validator.toml");
+    let restart = |chain: &mut Chain, name: &str, to| {
+        chain.kill(1..2);
+        std::fs::write(chain.folder.path("v1/validator.toml"), &config).unwrap();
+        chain.set(1, &format!("moved = {{ {name} = '127.0.0.1:{}' }}", chain.port(to)));
+        chain.start(1..2);
+        eventually("it answers", || chain.status(1)["links"].is_object());
+        chain.status(1)["links"]["addresses"][0].clone()
+    };
+    let [first, second] = [3, 4].map(|machine| format!("127.0.0.1:{}", chain.port(machine)));
+    restart(&mut chain, "v1", 3);
+    chain.enroll(2, "v1");
+    chain.propose("--replace v1=2.json", 0..3);
+    chain.enact();
+    chain.votes_in(1, 0..1);
+    assert_eq!(restart(&mut chain, "v1", 3), first, "it is back at its entry's address");
+    assert_eq!(restart(&mut chain, "v1", 2), first, "the name is its successor's now");
+
+    let genesis: serde_json::Value = serde_json::from_str(&chain.folder.read("genesis.json")).unwrap();
+    assert_eq!(restart(&mut chain, &genesis["validators"][1]["entry"]["vote_key"].to_string(), 4), second);
 }
 
 #[test]
