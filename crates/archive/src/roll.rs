@@ -174,25 +174,27 @@ impl Roll {
             && self.most(self.those(|word| word.share.is_some())) < ANSWERING_PERCENT
     }
 
-    /// The digest that the most stake of a committee names, if that must include an honest validator, and that committee.
+    /// The committees to go by, the latest first, for as long as none has decided.
     ///
-    /// Retired keys may have leaked. So a committee is believed only when all that have followed it have answered, and have not taken
-    /// the volume over.
+    /// Retired keys may have leaked. So a committee is believed only when all that have followed it have answered.
+    pub(crate) fn believed(&self, terms: &Terms) -> impl Iterator<Item = &Committee> {
+        let (me, present, mut is_open) = (terms.me, terms.era().present, true);
+        self.layout.keepers.iter().map_while(move |(epoch, committee)| {
+            let answered = percent(committee, self.those(|_| true).chain([me]));
+            std::mem::replace(&mut is_open, *epoch > present || answered >= ANSWERING_PERCENT)
+                .then_some(&**committee)
+        })
+    }
+
+    /// The digest that the most stake of such a committee names, if that must include an honest validator, and that committee.
     pub(crate) fn attested(&self, terms: &Terms) -> Option<(Hash, &Committee)> {
-        for (epoch, committee) in &self.layout.keepers {
+        self.believed(terms).find_map(|committee| {
             let mut tally = BTreeMap::<Hash, Stake>::new();
             for (peer, (word, _)) in self.poll.answers() {
                 word.share.inspect(|&digest| *tally.entry(digest).or_default() += committee.stake(peer));
             }
-            let most = tally.into_iter().max_by_key(|&(_, stake)| stake);
-            if let Some((digest, _)) = most.filter(|it| committee.reaches(it.1, quorum::SOME_HONEST)) {
-                return Some((digest, committee));
-            }
-            let answered = percent(committee, self.those(|_| true).chain([terms.me]));
-            if *epoch <= terms.era().present && answered < ANSWERING_PERCENT {
-                break;
-            }
-        }
-        None
+            let (digest, stake) = tally.into_iter().max_by_key(|&(_, stake)| stake)?;
+            committee.reaches(stake, quorum::SOME_HONEST).then_some((digest, committee))
+        })
     }
 }

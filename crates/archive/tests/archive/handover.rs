@@ -55,6 +55,22 @@ fn two_fifths_of_the_third_committee_rebuild_the_founders_blocks() {
     check_all_blocks(&mut world, 18);
 }
 
+/// The honest founders who stay have 2 of the new committee's 13, and the liar has a third.
+#[test]
+fn a_liar_who_completes_a_fifth_of_the_new_committee_and_overstates_its_copy_holds_up_no_hand_over() {
+    let mut world = World::certified_at(&[3, 1, 1, 1], &BLOCKS, |height| height % 2 == 0);
+    world.run_until(|world| world.members.iter().all(|it| it.disk.first > 8));
+    world.change([remove(0..1), admit(4..14)].concat());
+    world.members[1].lie = |all| {
+        if let [Message::Word(_, word) | Message::WordIn(_, word, _)] = &mut all[..] {
+            word.grade = Grade { certified: u8::MAX, one_round: u8::MAX };
+        }
+    };
+    (4..14).for_each(|id| world.start(id));
+    run_until_released(&mut world, 0..1);
+    check_all_blocks(&mut world, 13);
+}
+
 #[test]
 fn founders_are_held_through_a_committee_that_never_took_over() {
     let mut world = turnover();
