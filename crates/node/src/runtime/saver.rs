@@ -3,12 +3,12 @@
 use std::time::{Duration, Instant};
 
 use anyhow::Result;
-use tidewater_chain::Height;
+use tidewater_chain::{Height, Verifier};
 use tidewater_snapshot::{Certified, Done};
 use tidewater_store::SnapshotFile;
 use tidewater_validator::{Event, Outcome};
 
-use super::handle::Handle;
+use super::inbox::Inbox;
 use super::mailbox::Mailbox;
 
 /// It rests after each snapshot so as to write no more than this on average, and then saves only the latest.
@@ -38,7 +38,7 @@ impl Saver {
         self.0.take_until(Instant::now() + Duration::from_secs(seconds), |_| seconds == 0)
     }
 
-    pub(super) fn serve(&self, file: &SnapshotFile, node: &Handle) -> Result<()> {
+    pub(super) fn serve(&self, file: &SnapshotFile, verifier: &dyn Verifier, inbox: &Inbox) -> Result<()> {
         while let Some(errand) = self.0.take(Option::take) {
             match errand {
                 Errand::Save(snapshot) => {
@@ -55,9 +55,8 @@ impl Saver {
                         tracing::warn!(%error, "the saved snapshot could not be read");
                         None
                     });
-                    let found =
-                        bytes.and_then(|it| Certified::load(it, &*node.verifier, tip, rand::random()));
-                    node.inbox.report(Event::Done(Outcome::Snapshot(Done::Loaded(found.map(Box::new)))));
+                    let found = bytes.and_then(|it| Certified::load(it, verifier, tip, rand::random()));
+                    inbox.report(Event::Done(Outcome::Snapshot(Done::Loaded(found.map(Box::new)))));
                 }
             }
         }
