@@ -4,6 +4,10 @@
 
 **The cause.** An index is free for the very next proposal.
 
-**The fix.** None was tried: it is open. Which index a key gets is part of the protocol, so to hold one back takes a new protocol number. `enact` cannot check instead, for a release is not on the chain.
+**The fix.** `enact` refuses a proposal that gives a used index to a new key, unless a validator in the latest epoch says that no hand-over is under way. We had thought that it could not check, since a release is not on the chain. But a validator's status has it.
 
-**The test.** `a_leaver_keeps_its_index_while_it_hands_over` is expected to fail.
+**The test.** `a_leavers_index_is_not_given_away_unless_a_validator_says_…`. It tests the check alone, for a real chain of 2,048 takes minutes.
+
+**The cost.** Such a chain admits nobody during any hand-over, even if the index is that of a leaver of long ago. `--force` goes ahead.
+
+**Still open.** The protocol still frees the index at once, so a proposal that is posted in another way passes. To hold an index back takes a new protocol number. `a_leaver_keeps_its_index_while_it_hands_over` is expected to fail.

@@ -43,7 +43,7 @@ pub(crate) struct Enact {
     dry_run: bool,
     // Off by default, for a new committee of which over 40% never runs stops the chain for good. Turn it on if you know that those
     // who have not approved will run. It has nothing to measure. See journal/changing-the-committee.md.
-    /// Go ahead although under 80% of the coming stake has approved, or is known to be upgraded
+    /// Go ahead although under 80% of the coming stake has approved, or is known to be upgraded, or a leaver would lose its index
     #[arg(long)]
     force: bool,
     #[command(flatten)]
@@ -61,6 +61,7 @@ impl Enact {
             ensure!(client.height().await? < proposal.expires, ProposalError::Expired(proposal.expires));
             if !self.force {
                 super::upgraded::check(chain, &preview, &self.connection.api.endpoints).await?;
+                super::indexes::check(chain, &preview, &self.connection.api.endpoints).await?;
             }
             if self.dry_run {
                 return out

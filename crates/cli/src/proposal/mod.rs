@@ -3,6 +3,7 @@
 mod approve;
 mod consent;
 mod enact;
+mod indexes;
 mod propose;
 mod summary;
 mod upgraded;
