@@ -12,8 +12,9 @@
 
 **What it cost.** One request more on the operator's socket, so `restore` needs a validator of its own version.
 
-**Still open.** With no follower the chain stays halted, though each byte is sound in some log. That was not attempted. It takes serving bytes that fail their checksum, and choosing among the versions of each transfer by its signature.
-`a_block_that_is_damaged_in_another_place_in_each_log_is_pieced_together` is expected to fail.
+**With no follower** the chain still stayed halted, though each byte was sound in some log. A validator whose block has been damaged for 2 s now fetches up to eight peers' copies as they lie. It replaces each of its own transfers whose signature fails, blending the two versions if both fail, and checks the whole against the header.
+A majority of bytes was not chosen, for it needs three copies, and keys are cheap. A liar can spoil a try with another signed transfer, so each try draws its peers afresh, by stake. It costs one more kind of parcel, which 0.2.0 ignores.
+A block whose same bytes are damaged everywhere, or whose header is, still takes a follower. Tests: `a_block_that_is_damaged_in_another_place_in_each_log_is_pieced_together` and `two_copies_that_are_damaged_in_different_places_…`.
 
 **Found later,** by a model that tested this fix and wrote none of it. `restore` brought only what a log remembered as final, so never the last block. It now feeds any validator that has not caught up. Test: `the_last_final_block_is_restored_…`.
 

@@ -10,12 +10,11 @@
 
 **Tests.** `a_rebuilding_names_a_stretch_of_damaged_blocks_several_at_a_time_though_nobody_searches` covers the store. No test in CI covers the validator's call, which takes a real checkpoint.
 
-**What it cost.** Up to seven more reads at each damaged block. While a block cannot be mended, the core is told of it 200 times a second.
+**What it cost.** While a block cannot be mended, it is asked for twice a second.
 
-**What is left.** A follower still mends one block for each search that it refuses.
-
-**Still open.** With `heights` lost too, each block is named only by its child, so they are mended one at a time. That needs no client now, but took 55 s. We guessed that the archivist's idle tick set the pace, and looked every 5 ms instead. It still took 44 s, and the rest was not traced.
-Fetching the stretch's headers from a peer in one go is the fix to try. `a_stretch_that_has_lost_its_rows_too_is_named_several_blocks_at_a_time` is expected to fail.
+**With `heights` lost too,** each block was named only by its child, so they were mended one at a time, which took 55 s. We guessed that the archivist's idle tick set the pace, and looked every 5 ms instead. It still took 44 s.
+A validator has those headers in its own shares, and now names the blocks from there. They stay in memory, for a row that only failed to be read must not be written over. A follower has no shares, and still goes from child to parent, but unasked.
+Test: `a_stretch_that_has_lost_its_rows_too_is_named_several_blocks_at_a_time`.
 
 **Found later,** by a model that tested this fix and wrote none of it. If nobody could mend the block, the refusals never ended, even for a transfer that had only just expired. Any gap in the index failed a search, and the rebuilding stopped at that block.
 Our first try only passed over the gaps outside a transfer's life, which left all blocks below the lost one unindexed. The index now keeps the damaged stretches by their heights and fills all else, and only a gap within a transfer's life fails its search.

@@ -33,22 +33,27 @@ mod maker;
 mod mender;
 mod message;
 mod outline;
+mod patchwork;
 mod policy;
 mod poll;
 mod question;
 mod rescue;
 mod roll;
 mod route;
+mod scrubbing;
 mod seats;
 mod server;
 mod shelf;
 mod stock;
 
-pub use archivist::{Archivist, Setup};
+pub use archivist::{Archivist, Borrower, Setup};
 pub use code::Code;
 pub use context::{Volume, volume_blocks};
 pub use io::{Answer, Counter, Disk, Outlook, Output, Question};
 pub use layout::{ShareId, overlaps};
 pub use message::{Custody, Finding, Grade, Message, Parcel, Standing, Word};
-pub use policy::{CHUNK_BYTES, DEFAULT_RETAINED_BLOCKS, MAX_QUESTIONS, OFFERED_VOLUMES, check_retention};
+pub use policy::{
+    CHUNK_BYTES, DEFAULT_RETAINED_BLOCKS, HOLDING_PERCENT, MAX_QUESTIONS, OFFERED_VOLUMES, check_retention,
+};
+pub use scrubbing::scrub_rest;
 pub use stock::{Shortfall, Stock};

@@ -24,6 +24,8 @@ const PATIENCE: Duration = Duration::from_secs(10);
 /// A source that is busy, or a validator that has no room, is asked again after this. The source is so many times.
 const PAUSE: Duration = Duration::from_secs(1);
 const BUSY_RETRIES: u32 = 30;
+/// A validator that has made no room in this long is given up on.
+const ROOM_PATIENCE: Duration = Duration::from_secs(1800);
 
 /// Give a running validator the old blocks that its peers can no longer rebuild
 ///
@@ -229,11 +231,16 @@ async fn fetch(client: &Client, height: Height) -> Result<ProvenBlock> {
 }
 
 fn hand_over(data_dir: &Path, block: &ProvenBlock, out: Output) -> Result<()> {
-    let mut has_told = false;
+    let (began, mut has_told) = (Instant::now(), false);
     while !restore_block(data_dir, block.block(), block.proof())? {
         if !std::mem::replace(&mut has_told, true) {
             out.waiting("The validator has no room for more until its peers have made their shares of these. Waiting.");
         }
+        ensure!(
+            began.elapsed() < ROOM_PATIENCE,
+            "the validator has had no room for half an hour, for too few peers have made their shares of the blocks so far; \
+             see `tidewater status` at each, and run this again"
+        );
         std::thread::sleep(PAUSE);
     }
     Ok(())

@@ -245,6 +245,10 @@ impl Backend for Handle {
         })
     }
 
+    fn highest_final(&self) -> BoxFuture<'_, Height> {
+        Box::pin(async { self.sources.frontier().height })
+    }
+
     fn passes_questions_on(&self) -> bool {
         true
     }

@@ -88,6 +88,16 @@ pub trait Backend: Send + Sync {
         Box::pin(async { Ok(Answer::Unavailable) })
     }
 
+    /// The same without any use of the disk, and for any final block.
+    fn recall_from_peers(&self, question: Question) -> Asked<'_, Answer> {
+        self.recall(question)
+    }
+
+    /// If it is behind, the greatest height that the last block can have which it knows to be final.
+    fn highest_final(&self) -> BoxFuture<'_, Height> {
+        Box::pin(async { 0 })
+    }
+
     /// Whether [`Self::recall`] passes its question on to other nodes' APIs. Those may ask us in turn, so it must end with
     /// its asker.
     fn passes_questions_on(&self) -> bool {

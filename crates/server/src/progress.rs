@@ -127,7 +127,7 @@ impl Progress {
         !self.is_waking() && self.serving.load(SeqCst)
     }
 
-    /// The disk has turned out to be old or empty. Not even a final block is given until the backend has caught up.
+    /// The disk has turned out to be old or empty. Only single blocks are given until the backend has caught up.
     pub fn on_lost_disk(&self) {
         *self.disk.lock() = Disk::Lost;
     }

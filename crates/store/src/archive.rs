@@ -244,6 +244,16 @@ impl Archive {
             .collect()
     }
 
+    /// The height of a damaged block that cannot be asked for yet, because its header and its child's are lost too.
+    pub fn take_nameless(&self) -> Option<Height> {
+        self.reader.heights.nameless.lock().take()
+    }
+
+    /// Takes the `headers` of final blocks, so that those need not be mended one by one from the top down.
+    pub fn name_blocks(&self, headers: &[Header]) {
+        self.reader.heights.learn_names(headers);
+    }
+
     /// Which of these `indexes` in a block holds the transfer, if any.
     fn index_of(&self, id: &TransferId, height: Height, indexes: &[u32]) -> Result<Option<u32>> {
         let mut candidates = indexes.iter().copied();

@@ -3,6 +3,7 @@
 //! It is synced only for a checkpoint. Rows above the checkpoint are written again from the log at each start, and others
 //! when they are found to be lost.
 
+use std::collections::VecDeque;
 use std::fs::File;
 use std::path::PathBuf;
 
@@ -19,6 +20,7 @@ use crate::seal::{seal, unseal};
 use crate::segments::Position;
 
 const ROW_BYTES: usize = 192;
+const KEPT_NAMES: usize = 512;
 
 #[derive(Debug, Clone, Copy, BorshSerialize, BorshDeserialize)]
 pub(crate) struct Row {
@@ -35,12 +37,24 @@ pub(crate) struct Heights {
     label: Label,
     reads: Reads,
     writing: Mutex<()>,
+    /// Some of the blocks whose rows are lost, as the coded archive names them.
+    names: Mutex<VecDeque<(Height, BlockId)>>,
+    /// A block that nothing has named.
+    pub(crate) nameless: Mutex<Option<Height>>,
 }
 
 impl Heights {
     pub(crate) fn open(folder: &Folder) -> Result<Self> {
         let (path, label, reads) = (folder.dir.join("heights"), folder.label, folder.reads.clone());
-        Ok(Self { file: open_or_create(&path)?, path, label, reads, writing: Mutex::new(()) })
+        Ok(Self {
+            file: open_or_create(&path)?,
+            path,
+            label,
+            reads,
+            writing: Mutex::new(()),
+            names: Mutex::default(),
+            nameless: Mutex::default(),
+        })
     }
 
     /// The row, or `None` if it is damaged or cannot be read.
@@ -68,9 +82,23 @@ impl Heights {
             Some(1) => Some(tip.parent),
             Some(_) => match self.row(height)? {
                 Some(row) => Some(row.header.id(&self.label.chain_id)),
-                None => self.row(height + 1)?.map(|child| child.header.parent),
+                None => self.row(height + 1)?.map(|child| child.header.parent).or_else(|| self.name(height)),
             },
         })
+    }
+
+    fn name(&self, height: Height) -> Option<BlockId> {
+        let name = self.names.lock().iter().find(|it| it.0 == height).map(|it| it.1);
+        if name.is_none() {
+            self.nameless.lock().get_or_insert(height);
+        }
+        name
+    }
+
+    pub(crate) fn learn_names(&self, headers: &[Header]) {
+        let mut names = self.names.lock();
+        headers.iter().for_each(|header| names.push_front((header.height, header.id(&self.label.chain_id))));
+        names.truncate(KEPT_NAMES);
     }
 
     pub(crate) fn is_child(&self, header: &Header, tip: &Header) -> bool {

@@ -33,7 +33,12 @@ impl Room {
         ((self.free + self.returning + self.held) / 4).max(RESERVE_DAYS * self.daily).max(LEAST_RESERVE_BYTES)
     }
 
-    /// Whether more blocks must go for that.
+    /// What must stay free in any case. Dropped blocks give their room back only after the chain has gone on for some checkpoints.
+    pub fn last_reserve(&self) -> u64 {
+        LEAST_RESERVE_BYTES.min(self.held / 4)
+    }
+
+    /// Whether more blocks must go for the [reserve](Self::reserve).
     pub fn is_short(&self) -> bool {
         self.free + self.returning < self.reserve()
     }

@@ -44,6 +44,16 @@ impl Unreached {
         self.rows_from(height).filter_map(|row| self.reader.finality(&row).transpose())
     }
 
+    /// The header of the one after the tip, if its transfers are damaged.
+    pub fn next_if_damaged(&self) -> Option<Header> {
+        let row = self.row_at(self.reader.tip().height + 1)?;
+        matches!(self.reader.block_at(row.block_at), Ok(None)).then_some(row.header)
+    }
+
+    pub(crate) fn row_at(&self, height: Height) -> Option<Row> {
+        self.rows_from(height).next().filter(|row| row.header.height == height)
+    }
+
     /// The lock is not held between two, for the caller may wait for the disk.
     fn rows_from(&self, height: Height) -> impl Iterator<Item = Row> {
         let next = |height| {

@@ -42,6 +42,15 @@ async fn far_behind_it_gives_what_it_holds_and_nothing_that_may_be_out_of_date()
 }
 
 #[tokio::test]
+async fn far_behind_it_passes_on_a_final_block_that_it_has_not_reached() {
+    let mut stage = Stage::new(44);
+    stage.follow(&[Conduct::Withholding(4), Conduct::Lacking(10)]).await;
+    let given = async || stage.client().block(40).await.ok().flatten();
+    assert_eq!(*eventually("it gives the block", given).await.proof(), stage.world.block(40).unwrap().proof);
+    assert!(stage.status_when("it answers", |_| true).await.height <= 4);
+}
+
+#[tokio::test]
 async fn a_liar_cannot_make_it_think_that_it_is_behind() {
     let mut stage = Stage::new(4);
     stage.follow(&[Conduct::Inventing, Conduct::Honest, Conduct::Honest]).await;
@@ -71,7 +80,10 @@ async fn serves_at(stage: &Stage, height: u64) -> bool {
 async fn an_empty_disk_does_not_serve_on_the_word_of_sources_that_are_cut_off() {
     let mut stage = Stage::new(40);
     assert!(!serves_on_the_word_of_the_cut_off(&mut stage).await);
-    assert_eq!(refusal(stage.endpoint().get::<()>("/v1/blocks/1").await), Some(Code::CatchingUp));
+    for path in ["/v1/blocks/4", "/v1/slots/1"] {
+        assert_eq!(refusal(stage.endpoint().get::<()>(path).await), Some(Code::CatchingUp));
+    }
+    assert!(stage.client().block(1).await.unwrap().is_some());
 }
 
 #[tokio::test]

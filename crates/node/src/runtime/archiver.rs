@@ -4,26 +4,25 @@ use std::collections::BTreeMap;
 use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result};
-use tidewater_archive::{self as archive, Answer, Archivist, Outlook, Output, Question, Stock};
-use tidewater_chain::{BlockId, Priority, Recipients, ValidatorId};
+use tidewater_archive::{self as archive, Answer, Archivist, Outlook, Output, Question, Setup, Stock};
+use tidewater_chain::{BlockId, Height, Priority, Recipients, ValidatorId};
 use tidewater_ledger::FairQueue;
-use tidewater_server::Backend;
 use tidewater_store::Room;
 use tidewater_validator::{Event, Message, Time};
 use tokio::sync::oneshot;
 
-use super::Handle;
 use super::disk::Task;
 use super::holdings::Holdings;
 use super::mailbox::Mailbox;
+use super::{Handle, reader};
 use crate::hooks::WrapArchive;
 
 /// Twice what the archivist awaits at once.
-const MAX_MESSAGES: usize = 8192;
-const MESSAGES_PER_TURN: usize = 512;
+pub(super) const MAX_MESSAGES: usize = 8192;
+pub(super) const MESSAGES_PER_TURN: usize = 512;
 const MAX_QUESTIONS: usize = 64;
-/// Added to the thread's niceness, so that coding takes only what live blocks leave.
-const NICENESS: i32 = 10;
+/// A chain that damage has cut short, and that stands for this long, may be waiting for a block that nobody has whole.
+const CUT_OFF_PATIENCE: Duration = Duration::from_millis(500);
 
 /// Something that the operator wants done.
 type Errand = Box<dyn FnOnce(&Archivist, &Holdings) + Send>;
@@ -78,6 +77,10 @@ impl Archiver {
         *self.outlook.lock() = outlook;
     }
 
+    pub(super) fn outlook(&self) -> Outlook {
+        *self.outlook.lock()
+    }
+
     pub(super) fn stock(&self) -> Stock {
         *self.stock.lock()
     }
@@ -103,13 +106,10 @@ impl Archiver {
         disk: Holdings,
         wrap: Option<WrapArchive>,
     ) -> Result<()> {
-        // On Linux this is for the calling thread alone. Elsewhere it would slow the whole process.
-        #[cfg(target_os = "linux")]
-        let _ = rustix::process::nice(NICENESS);
         let started = Instant::now();
         let mut worker =
             Worker { archivist, disk, wrap, replies: BTreeMap::new(), tickets: 0, out: Vec::new() };
-        let mut index_damage = IndexDamage { look_at: started, pause: IndexDamage::LONGEST_PAUSE };
+        let mut standing = (0, started);
         loop {
             let (mut messages, mut questions, mut damaged, mut errand) = (Vec::new(), Vec::new(), None, None);
             let take = |queues: &mut Queues| {
@@ -118,27 +118,27 @@ impl Archiver {
                 (damaged, errand) = (queues.damaged.take(), queues.errand.take());
                 !messages.is_empty() || !questions.is_empty() || damaged.is_some() || errand.is_some()
             };
-            let deadline = index_damage.look_at.min(started + worker.archivist.deadline().since_start());
+            let deadline = started + worker.archivist.deadline().since_start();
             if !self.queues.take_until(deadline, take) {
                 return Ok(());
             }
-            index_damage.mend(worker.disk.node);
             let now = || Time::ZERO + started.elapsed();
             for (from, message) in &messages {
                 worker.archivist.on_message(now(), &mut worker.disk, (*from, message), &mut worker.out);
-                worker.obey()?;
+                worker.obey();
             }
             questions.into_iter().for_each(|(question, reply)| worker.ask(now(), question, reply));
-            damaged.inspect(|&block| worker.archivist.mend(now(), block));
+            damaged.inspect(|&block| worker.mend(now(), block));
+            worker.look_for_damage(now(), &mut standing);
             errand.into_iter().for_each(|errand| errand(&worker.archivist, &worker.disk));
             if worker.archivist.deadline() <= now() {
-                let outlook = *self.outlook.lock();
+                let outlook = self.outlook();
                 let turn = worker.archivist.turn(now(), &mut worker.disk, outlook, &mut worker.out);
                 turn.context("the validator has stopped, for it cannot write its shares")?;
                 *self.stock.lock() = worker.archivist.stock(now());
                 *self.room.lock() = worker.disk.room;
             }
-            worker.obey()?;
+            worker.obey();
         }
     }
 
@@ -147,28 +147,14 @@ impl Archiver {
     }
 }
 
-/// Has the damaged blocks mended that the id index waits for, before any client is refused for them.
-struct IndexDamage {
-    look_at: Instant,
-    pause: Duration,
+pub(super) fn setup(node: &Handle) -> Setup {
+    let (chain, retained) = (node.chain.clone(), node.retention.blocks);
+    Setup { verifier: chain.clone(), chain, me: node.me, retained, seed: rand::random() }
 }
 
-impl IndexDamage {
-    /// Where rows are lost too, a block is named only once its child has been mended.
-    const SHORTEST_PAUSE: Duration = Duration::from_millis(5);
-    const LONGEST_PAUSE: Duration = Duration::from_millis(500);
-
-    fn mend(&mut self, node: &Handle) {
-        if Instant::now() < self.look_at {
-            return;
-        }
-        let blocks = node.archive.damaged_blocks();
-        self.pause =
-            if blocks.is_empty() { Self::LONGEST_PAUSE.min(2 * self.pause) } else { Self::SHORTEST_PAUSE };
-        self.look_at = Instant::now() + self.pause;
-        // The archivist takes only the last, and the index waits for the first.
-        blocks.into_iter().rev().for_each(|block| node.mend(block));
-    }
+pub(super) fn send(node: &Handle, to: ValidatorId, messages: Vec<archive::Message>) {
+    let datagrams = messages.into_iter().map(|it| Message::Archive(it).encode());
+    node.network.send(Recipients::One(to), Priority::Bulk, datagrams.collect());
 }
 
 struct Worker<'a> {
@@ -187,14 +173,38 @@ impl Worker<'_> {
         self.archivist.ask(now, (self.tickets, question), &mut self.out);
     }
 
-    fn obey(&mut self) -> Result<()> {
+    fn mend(&mut self, now: Time, block: BlockId) {
+        let Handle { archive, chain, .. } = self.disk.node;
+        self.archivist.mend(now, block);
+        if !self.archivist.is_piecing()
+            && let Ok(Some(header)) = reader::header(archive, &chain.id(), block)
+        {
+            self.archivist.piece_together(now, header);
+        }
+    }
+
+    /// Sees to what no read can report. `standing` is the chain's height, and since when.
+    fn look_for_damage(&mut self, now: Time, standing: &mut (Height, Instant)) {
+        let archive = &self.disk.node.archive;
+        if let Some(height) = archive.take_nameless() {
+            archive.name_blocks(&self.archivist.headers_around(&self.disk, height));
+        }
+        if standing.1.elapsed() >= CUT_OFF_PATIENCE
+            && std::mem::replace(standing, (archive.height(), Instant::now())).0 == standing.0
+            && !self.archivist.is_piecing()
+            && let Some(header) = archive.unreached().next_if_damaged()
+        {
+            self.archivist.piece_together(now, header);
+        }
+    }
+
+    fn obey(&mut self) {
         let node = self.disk.node;
         for output in self.out.drain(..) {
             match output {
                 Output::Send(to, mut messages) => {
                     self.wrap.iter_mut().for_each(|wrap| wrap(&mut messages));
-                    let datagrams = messages.into_iter().map(|it| Message::Archive(it).encode());
-                    node.network.send(Recipients::One(to), Priority::Bulk, datagrams.collect());
+                    send(node, to, messages);
                 }
                 Output::Answer(ticket, answer) => {
                     if let Some(reply) = self.replies.remove(&ticket) {
@@ -203,10 +213,9 @@ impl Worker<'_> {
                     }
                 }
                 Output::Block(block, finality) => node.inbox.report(Event::Archived(block, finality)),
-                Output::DropBelow(height) => node.disk.submit(&mut vec![Task::DropBelow(height)])?,
+                Output::DropBelow(height) => node.disk.submit(&mut vec![Task::DropBelow(height)]),
                 Output::Count(counter, amount) => node.metrics.count_archive(counter, amount),
             }
         }
-        Ok(())
     }
 }

@@ -4,7 +4,7 @@ use std::collections::VecDeque;
 use std::sync::atomic::{AtomicBool, AtomicUsize, Ordering::Relaxed};
 use std::time::Instant;
 
-use anyhow::{Context, Result, ensure};
+use anyhow::{Context, Result};
 use tidewater_chain::{Height, Record, TRANSFER_BYTES};
 use tidewater_ledger::Snapshot;
 use tidewater_server::Metrics;
@@ -15,8 +15,6 @@ use tokio::sync::watch;
 use super::inbox::Inbox;
 use super::mailbox::Mailbox;
 
-/// Most of a minute of full blocks.
-const MAX_BACKLOG_BYTES: usize = 1 << 30;
 /// Counted for every task, so that small ones are bounded too.
 const TASK_BYTES: usize = 4096;
 /// The most that is written before the syncs among it are served and final blocks become readable.
@@ -53,19 +51,12 @@ pub(super) struct Disk {
 }
 
 impl Disk {
-    /// Queues `tasks` and leaves it empty. A write cannot be dropped, so a full queue is fatal.
-    pub(super) fn submit(&self, tasks: &mut Vec<Task>) -> Result<()> {
-        if tasks.is_empty() {
-            return Ok(());
+    /// Queues `tasks` and leaves it empty. The core's [appetite](super::appetite) bounds the queue.
+    pub(super) fn submit(&self, tasks: &mut Vec<Task>) {
+        if !tasks.is_empty() {
+            self.backlog_bytes.fetch_add(tasks.iter().map(Task::bytes).sum(), Relaxed);
+            self.tasks.put(|queue| queue.extend(tasks.drain(..)));
         }
-        let backlog = self.backlog_bytes.fetch_add(tasks.iter().map(Task::bytes).sum(), Relaxed);
-        ensure!(
-            backlog < MAX_BACKLOG_BYTES,
-            "the disk has fallen {} MiB behind; check that it is healthy, or move `data_dir` to a faster one",
-            backlog >> 20
-        );
-        self.tasks.put(|queue| queue.extend(tasks.drain(..)));
-        Ok(())
     }
 
     pub(super) fn backlog_bytes(&self) -> usize {
@@ -173,12 +164,5 @@ mod tests {
         let rounds: Vec<_> =
             std::iter::from_fn(|| next_round(&mut tasks)).map(|(round, _)| round.len()).collect();
         assert_eq!(rounds, [4, 2]);
-    }
-
-    #[test]
-    fn a_disk_that_takes_nothing_is_fatal_in_the_end() {
-        let disk = Disk::default();
-        let error = (0..).find_map(|number| disk.submit(&mut vec![Task::Sync(number)]).err()).unwrap();
-        assert!(error.to_string().contains("1024 MiB behind"));
     }
 }

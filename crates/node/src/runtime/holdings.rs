@@ -143,6 +143,10 @@ impl Disk for Holdings<'_> {
         self.found(self.node.archive.transfers(height)).or_else(|| self.found(self.rescued.transfers(height)))
     }
 
+    fn scraps(&self, height: Height) -> Option<Vec<u8>> {
+        self.found(self.node.archive.scraps(height))
+    }
+
     fn recent(&self, height: Height) -> Option<Arc<Block>> {
         self.node.archive.cached(height)
     }

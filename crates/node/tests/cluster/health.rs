@@ -109,10 +109,16 @@ async fn far_behind_it_gives_what_it_holds_and_nothing_that_may_be_out_of_date()
         TransferStatus::Final { .. }
     ));
     assert_eq!(cluster.get(0, "/v1/blocks/1").await.0.status(), 200);
+    // It may not know yet how far behind it is.
+    let ahead = format!("/v1/blocks/{}", height + 9);
+    let passed_on = async { while cluster.get(0, &ahead).await.0.status() != 200 {} };
+    tokio::time::timeout(std::time::Duration::from_secs(60), passed_on)
+        .await
+        .expect("it passes on no later block");
     let unsent = cluster.transfer(0, 1, 1).await.id(&cluster.test.chain.id());
     for path in [
         format!("/v1/transfers/{unsent}"),
-        format!("/v1/blocks/{}", height + 9),
+        "/v1/blocks/99999".to_owned(),
         "/v1/slots/99999".to_owned(),
         format!("/v1/accounts/{}", transfer.payment.sender),
     ] {
@@ -141,7 +147,8 @@ async fn a_transfer_that_is_not_judged_in_time_is_answered_when_its_wait_ends() 
 }
 
 #[tokio::test]
-async fn a_restart_in_a_stall_still_gives_its_blocks_unless_the_disk_is_known_to_be_old() {
+async fn a_restart_in_a_stall_still_gives_its_blocks_and_its_receipts_too_unless_the_disk_is_known_to_be_old()
+{
     let mut cluster = Cluster::running(2).await;
     let transfer = cluster.transfer(0, 0, 1).await;
     let TransferStatus::Final { id, receipt } = cluster.submit(0, &transfer).await.json() else {
@@ -174,5 +181,8 @@ async fn a_restart_in_a_stall_still_gives_its_blocks_unless_the_disk_is_known_to
     cluster.stop(0);
     std::fs::remove_dir_all(&data).and_then(|()| std::fs::rename(&backup, &data)).unwrap();
     cluster.start(0);
-    assert_eq!(cluster.get(0, "/v1/blocks/1").await.code(), Code::CatchingUp);
+    assert_eq!(cluster.get(0, "/v1/blocks/1").await.0.status(), 200);
+    for path in [&format!("/v1/transfers/{id}"), "/v1/slots/1", "/v1/blocks/99999"] {
+        assert_eq!(cluster.get(0, path).await.code(), Code::CatchingUp, "{path}");
+    }
 }

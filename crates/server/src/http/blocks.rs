@@ -12,11 +12,11 @@ use tidewater_api::{
     BINARY, BlockQuery, BlocksQuery, Code, FinalBlock, MinHeightQuery, NDJSON, Problem, abridge, write_line,
 };
 use tidewater_chain::{Block, FinalityProof, Height};
-use tokio::time::sleep;
+use tokio::time::{sleep, timeout};
 
 use super::failure::Reply;
 use super::{Api, Shared, streaming};
-use crate::backend::RETRY_AFTER;
+use crate::backend::{PATIENCE, RETRY_AFTER};
 
 #[derive(Clone, Copy)]
 struct Form {
@@ -65,13 +65,18 @@ pub(super) async fn block(
     headers: HeaderMap,
 ) -> Reply<Response> {
     let (tip, form) = (api.node.height(), Form::new(&headers, query.transfers, query.descendants));
-    if !(1..=tip).contains(&height) {
+    let bytes = if (1..=tip).contains(&height) {
+        read(&api, height, form).await?
+    } else if api.node.may_pass_on(height).await {
+        let bytes = timeout(PATIENCE, read(&api, height, form)).await.map_err(|_| Code::CatchingUp)??;
+        api.node.on_passed_on(height);
+        bytes
+    } else {
         let detail =
             format!("this validator's final blocks have heights from 1 to {tip}; a later one may yet come");
         return Err(Problem::new(Code::NotFound, detail).into());
-    }
-    Ok(([(CONTENT_TYPE, form.media_type("application/json"))], read(&api, height, form).await?)
-        .into_response())
+    };
+    Ok(([(CONTENT_TYPE, form.media_type("application/json"))], bytes).into_response())
 }
 
 /// Every final block from a height on, without gaps and without end.

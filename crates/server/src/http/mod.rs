@@ -197,7 +197,8 @@ async fn while_serving(State(api): Shared, request: Request, next: Next) -> Repl
 /// that anything is lacking: a handler that says so with a success checks for itself.
 async fn also_when_behind(State(api): Shared, request: Request, next: Next) -> Reply<Response> {
     let serving = api.node.check_serving();
-    if api.node.has_lost_disk() {
+    // A block that is asked for by its height says nothing of how far the chain has come.
+    if api.node.has_lost_disk() && !request.uri().path().starts_with("/v1/blocks/") {
         serving?;
     }
     let response = next.run(request).await;

@@ -34,7 +34,7 @@ use crate::asker::Asker;
 use crate::desk::{Checkers, Desk, Runtimes, Seats};
 use crate::halt::Halt;
 use crate::progress::Notices;
-use crate::service::Service;
+use crate::service::{Service, Upkeep};
 
 const MAX_CONNECTIONS: u64 = 8192;
 /// The usual 128 is too short for clients that all fail over at once.
@@ -105,6 +105,7 @@ impl Server {
         let connections = Connections::new(connection_limit(), metrics.clone());
         desk.spawn(connections.clone().close_hoarders(seats));
         desk.spawn(room.close_hoarders(backlogs.clone(), move |it| metrics.count_drops("connections", it)));
+        desk.spawn(Upkeep { node: node.clone(), pool: _threads.start_pool("scrub", 1)? }.run());
         desk.spawn(node.keep_vigil());
         Ok(Self { address: serve(listener, router, backlogs, connections, lanes)?, _threads })
     }

@@ -1,12 +1,14 @@
 //! All that the API may read and do, and whether it is current enough to answer.
 
 mod freshness;
+mod pulse;
 mod reads;
 mod receipts;
+mod upkeep;
 
 use std::num::NonZeroU32;
 use std::sync::Arc;
-use std::sync::atomic::Ordering::SeqCst;
+use std::sync::atomic::{AtomicU64, Ordering::SeqCst};
 
 use parking_lot::Mutex;
 use tidewater_api::{BarrierQuery, Code, Event};
@@ -16,11 +18,13 @@ use tidewater_store::Archive;
 use tokio::sync::broadcast;
 
 use self::freshness::Freshness;
+use self::pulse::Pulse;
 pub(crate) use self::receipts::Proven;
+pub(crate) use self::upkeep::Upkeep;
 use crate::backend::{Backend, RETRY_AFTER};
 use crate::gate::Gate;
 use crate::metrics::Metrics;
-use crate::progress::Progress;
+use crate::progress::{NEAR_TIP_SLOTS, Progress};
 use crate::registers::Registers;
 use crate::verifier::RememberingVerifier;
 use crate::vigil::{LOOK_INTERVAL, uptime};
@@ -46,6 +50,10 @@ pub struct Service {
     seats: Gate,
     progress: Arc<Progress>,
     freshness: Mutex<Freshness>,
+    reading: Arc<Pulse>,
+    writing: Pulse,
+    /// The highest block that it has passed on from beyond its own chain. No answer may trail it.
+    passed_on: AtomicU64,
 }
 
 impl Service {
@@ -71,6 +79,9 @@ impl Service {
             seats: Gate::new(MAX_QUESTIONS, 1),
             progress,
             freshness: Mutex::default(),
+            reading: Arc::default(),
+            writing: Pulse::default(),
+            passed_on: 0.into(),
         }
     }
 
@@ -80,7 +91,11 @@ impl Service {
 
     /// To be asked before reading what a later block could overturn.
     pub(crate) fn check_serving(&self) -> Result<(), Code> {
-        if self.progress.is_serving() { Ok(()) } else { Err(Code::CatchingUp) }
+        if self.progress.is_serving() && self.height() >= self.passed_on.load(SeqCst) {
+            Ok(())
+        } else {
+            Err(Code::CatchingUp)
+        }
     }
 
     pub(crate) fn is_retired(&self) -> bool {
@@ -113,6 +128,25 @@ impl Service {
     /// The height of the last final block. No read may answer from an earlier one.
     pub(crate) fn height(&self) -> Height {
         self.progress.height()
+    }
+
+    async fn watch_writes(&self) {
+        loop {
+            tokio::time::sleep(LOOK_INTERVAL).await;
+            let _began = self.writing.begin();
+            self.archived(self.height()).await;
+        }
+    }
+
+    /// Whether it is far behind, and the block at `height` may be among those that it knows to be final elsewhere.
+    pub(crate) async fn may_pass_on(&self, height: Height) -> bool {
+        let (tip, known) = (self.height(), self.backend.highest_final().await);
+        known > tip + Height::from(NEAR_TIP_SLOTS) && (tip + 1..=known).contains(&height)
+    }
+
+    /// To be called before that block is given.
+    pub(crate) fn on_passed_on(&self, height: Height) {
+        self.passed_on.fetch_max(height, SeqCst);
     }
 
     pub(crate) fn evidence(&self) -> Vec<Evidence> {

@@ -2,6 +2,7 @@
 
 use std::sync::Arc;
 
+use futures_util::FutureExt;
 use tidewater_api::{Code, Problem};
 use tidewater_archive::{Answer, Question};
 use tidewater_chain::{Block, Excerpt, FinalityProof, Header, Height, Register, TransferId};
@@ -33,7 +34,10 @@ impl Service {
         timeout(PATIENCE, self.archived(height)).await.map_err(|_| Code::Busy)?;
         let (archive, (reply, answer)) = (self.archive.clone(), oneshot::channel());
         // Work for a client that has left is skipped.
-        tokio::task::spawn_blocking(move || (!reply.is_closed()).then(|| drop(reply.send(read(&archive)))));
+        let pulse = self.reading.clone();
+        tokio::task::spawn_blocking(move || {
+            (!reply.is_closed()).then(|| drop(reply.send(pulse.time(|| read(&archive)))))
+        });
         let outcome = timeout(PATIENCE, answer).await.ok().and_then(Result::ok).ok_or(Code::Busy)?;
         match outcome {
             Ok(found) => Ok(Ok(found)),
@@ -45,10 +49,21 @@ impl Service {
         }
     }
 
+    /// Whether the disk cannot give the block at `height` for now.
+    fn is_out_of_reach(&self, height: Height) -> bool {
+        let is_unwritten = height > self.archive.height();
+        self.reading.has_stopped() || (is_unwritten && (height > self.height() || self.writing.has_stopped()))
+    }
+
     /// Asks the coded archive in the asker's turn. If the work goes on though the client leaves, the seat stays taken.
     async fn recall(&self, question: Question) -> Result<(Answer, Pass), Problem> {
         let (seat, backend) = (self.seats.enter().await?, self.backend.clone());
-        let asking = async move { Ok((backend.recall(question).await?, seat)) };
+        let is_for_peers = matches!(question, Question::Block(height) | Question::Proof(height) if self.is_out_of_reach(height));
+        let asking = async move {
+            let answer =
+                if is_for_peers { backend.recall_from_peers(question) } else { backend.recall(question) };
+            Ok((answer.await?, seat))
+        };
         if self.backend.passes_questions_on() {
             return asking.await;
         }
@@ -77,6 +92,9 @@ impl Service {
 
     /// The proof of the final block at `height`.
     pub(crate) async fn proof(&self, height: Height) -> Result<FinalityProof, Problem> {
+        if self.is_out_of_reach(height) && self.provable(height).now_or_never().flatten().is_none() {
+            return self.recall_proof(Question::Proof(height)).await;
+        }
         if let Some(proof) = timeout(PATIENCE, self.provable(height)).await.map_err(|_| Code::Busy)? {
             return Ok(Arc::unwrap_or_clone(proof.whole()));
         }
@@ -124,12 +142,19 @@ impl Service {
         height: Height,
         prepare: impl Future<Output = Result<F, Code>>,
     ) -> Result<T, Problem> {
-        if height < self.archive.first() {
-            let (answer, _seat) = self.recall(Question::Block(height)).await?;
+        if height < self.archive.first() || self.is_out_of_reach(height) {
+            let (answer, seat) = self.recall(Question::Block(height)).await?;
             let Answer::Block(block, proof) = answer else { return Err(refusal(&answer)) };
             let then = prepare.await?;
-            let outcome = tokio::task::spawn_blocking(move || then(block, proof)).await;
-            return outcome.map_err(|_| Code::Unavailable.into());
+            let (reply, outcome) = oneshot::channel();
+            let work = move || drop((reply.send(then(block, proof)), seat));
+            if self.reading.has_stopped() {
+                // Every thread of the pool may be waiting for the disk.
+                drop(std::thread::Builder::new().spawn(work));
+            } else {
+                tokio::task::spawn_blocking(work);
+            }
+            return outcome.await.map_err(|_| Code::Unavailable.into());
         }
         let (then, turn) = (prepare.await?, self.block_reads.enter().await?);
         let outcome = self.read_held(height, move |archive| {

@@ -93,9 +93,8 @@ fn a_rebuilding_names_a_stretch_of_damaged_blocks_several_at_a_time_though_nobod
     world.check(&store, 300);
 }
 
-/// A known issue.
+/// Nothing in the store has their headers any more. A validator has them in its shares.
 #[test]
-#[should_panic(expected = "each block waits for its child")]
 fn a_stretch_that_has_lost_its_rows_too_is_named_several_blocks_at_a_time() {
     let world = World::new(300, 1);
     world.checkpoint_at(300);
@@ -106,7 +105,16 @@ fn a_stretch_that_has_lost_its_rows_too_is_named_several_blocks_at_a_time() {
     fs::remove_file(world.path("heights")).unwrap();
     let mut store = world.open();
     crate::world::eventually(|| store.log.flush().is_ok() && !store.archive.damaged_blocks().is_empty());
+    assert!(store.archive.take_nameless().is_some_and(|height| (4..25).contains(&height)));
+    store.archive.name_blocks(&Vec::from_iter((1..=64).map(|height| *world.block(height).header())));
     assert!(store.archive.damaged_blocks().len() >= 8, "each block waits for its child");
+    append(&mut store, &Vec::from_iter((4..=25).flat_map(|height| world.copy_of(height))));
+    for height in 1..=30 {
+        eventually(|| {
+            store.log.flush().is_ok()
+                && store.archive.locate(&world.block(height).body().ids()[0]).ok() == Some(Some((height, 0)))
+        });
+    }
 }
 
 /// The index is to be rebuilt, and block 7 is damaged.

@@ -324,7 +324,9 @@ impl Mangle for snapshot::Message {
 impl Mangle for archive::Parcel {
     fn mangle(&mut self, dice: &mut Dice) {
         let (mut volume, mut stripe, mut share) = match *self {
-            Self::Proof(ref mut height) | Self::Block(ref mut height) => return height.mangle(dice),
+            Self::Proof(ref mut height) | Self::Block(ref mut height) | Self::Scraps(ref mut height) => {
+                return height.mangle(dice);
+            }
             Self::Catalogue(volume) | Self::Gift(volume) => (volume, 0, None),
             Self::Cell(volume, stripe) | Self::Stripe(volume, stripe) | Self::SpareCell(volume, stripe) => {
                 (volume, stripe, None)

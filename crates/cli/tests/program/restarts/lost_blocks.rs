@@ -41,15 +41,20 @@ fn a_lost_volume_that_one_operator_restores_from_a_follower_comes_back_at_all_va
     let rescued = || chain.folder.path("v1/data/shares/rescued").read_dir().unwrap().count();
     eventually("the whole copy goes", || rescued() == 0);
     for id in chain.all() {
-        let block: serde_json::Value =
-            serde_json::from_str(&chain.get(id, &format!("/v1/blocks/{height}"))).unwrap();
-        assert_eq!(block["transfers"][0], receipt["transfer"]);
+        assert_eq!(first_transfer(&chain, id, height), receipt["transfer"]);
     }
     assert_eq!(chain.folder.json(&restore(&follower))["restored_blocks"], 0);
 }
 
+/// Null if the node `id` does not give the block.
+pub(super) fn first_transfer(chain: &Chain, id: u16, height: u64) -> serde_json::Value {
+    let block: serde_json::Value =
+        serde_json::from_str(&chain.get(id, &format!("/v1/blocks/{height}"))).unwrap();
+    block["transfers"][0].clone()
+}
+
 /// Makes a transfer, and waits until all up to the `last` node have its block. Gives the receipt, and that block's height.
-fn pay_and_follow(chain: &Chain, last: u16) -> (serde_json::Value, u64) {
+pub(super) fn pay_and_follow(chain: &Chain, last: u16) -> (serde_json::Value, u64) {
     let (shop, port) = (chain.folder.ok("address shop.key"), chain.port(0));
     chain.folder.ok(&format!(
         "transfer --key shop.key --to {shop} --amount 5 --api 127.0.0.1:{port} --receipt paid.json"
@@ -60,8 +65,8 @@ fn pay_and_follow(chain: &Chain, last: u16) -> (serde_json::Value, u64) {
     (receipt, height)
 }
 
-/// Restarts all, each with a bit flipped in another byte of the transfer of `receipt`.
-fn damage_every_log(chain: &mut Chain, receipt: &serde_json::Value, height: u64) {
+/// Restarts all, each with a bit flipped in the transfer of `receipt`. Those are so many bytes `apart`.
+fn damage_every_log(chain: &mut Chain, receipt: &serde_json::Value, apart: u16) {
     chain.kill(chain.all());
     let tidewater_chain::Signature(signature) =
         serde_json::from_value(receipt["transfer"]["signature"].clone()).unwrap();
@@ -69,25 +74,22 @@ fn damage_every_log(chain: &mut Chain, receipt: &serde_json::Value, height: u64)
         let path = chain.folder.path(&format!("v{id}/data/log/00000000"));
         let mut log = std::fs::read(&path).unwrap();
         while let Some(place) = log.windows(signature.len()).position(|it| it == signature) {
-            log[place + usize::from(id)] ^= 1;
+            log[place + usize::from(id * apart)] ^= 1;
         }
         std::fs::write(path, log).unwrap();
     }
     // On a slow machine its volume may have ended.
     chain.each(chain.all(), "rm -rf v#/data/shares/000000");
     chain.start(chain.all());
-    eventually("all stand before it", || chain.all().all(|id| chain.height(id) == Some(height - 1)));
 }
 
-/// A known issue.
 #[test]
-#[should_panic(expected = "the chain stays below the block")]
 fn a_block_that_is_damaged_in_another_place_in_each_log_is_pieced_together() {
     let mut chain = Chain::launched(3);
     let (receipt, height) = pay_and_follow(&chain, 2);
-    damage_every_log(&mut chain, &receipt, height);
-    std::thread::sleep(std::time::Duration::from_secs(5));
-    assert!(chain.height(0) >= Some(height), "the chain stays below the block");
+    damage_every_log(&mut chain, &receipt, 1);
+    chain.goes_on();
+    chain.all().for_each(|id| assert_eq!(first_transfer(&chain, id, height), receipt["transfer"]));
 }
 
 #[test]
@@ -96,13 +98,12 @@ fn a_block_that_is_damaged_in_every_log_is_restored_from_a_follower_and_the_chai
     let [first, follower] = [0, 2].map(|id| format!("127.0.0.1:{}", chain.port(id)));
     let _follower = chain.folder.spawn(&format!("follow --api {follower} --sources {first}"), "follower.log");
     let (receipt, height) = pay_and_follow(&chain, 2);
-    damage_every_log(&mut chain, &receipt, height);
+    damage_every_log(&mut chain, &receipt, 0);
+    eventually("all stand before it", || chain.all().all(|id| chain.height(id) == Some(height - 1)));
 
     chain.folder.ok(&Chain::on(1, &format!("restore --from {follower}")));
     chain.goes_on();
-    let block: serde_json::Value =
-        serde_json::from_str(&chain.get(0, &format!("/v1/blocks/{height}"))).unwrap();
-    assert_eq!(block["transfers"][0], receipt["transfer"]);
+    assert_eq!(first_transfer(&chain, 0, height), receipt["transfer"]);
 }
 
 #[test]
@@ -145,7 +146,7 @@ fn restore_names_a_dead_source_though_the_validator_has_not_caught_up() {
 }
 
 /// Flips a bit wherever the log in the folder `data` has these `bytes`.
-fn damage(chain: &Chain, data: &str, bytes: &[u8]) {
+pub(super) fn damage(chain: &Chain, data: &str, bytes: &[u8]) {
     use std::os::unix::fs::FileExt;
     let path = chain.folder.path(&format!("{data}/log/00000000"));
     let (log, file) =
@@ -208,4 +209,17 @@ fn restore_goes_on_past_a_block_that_its_source_lacks() {
     eventually("a volume has ended", || chain.height(0) > Some(8));
     let restore = format!("restore --from {} --heights 8", without_the_second_block(chain.port(0)));
     chain.folder.fails(&Chain::on(0, &restore), &["7 blocks are restored", "block 2"]);
+}
+
+/// A file with a hole stands for the blocks that have been restored so far.
+#[test]
+fn restore_does_not_wait_for_room_that_cannot_come_while_a_quarter_is_down() {
+    let mut chain = Chain::launched(4);
+    chain.kill(chain.all());
+    chain
+        .each(0..1, "mkdir -p v#/data/shares/rescued && truncate -s 15T v#/data/shares/rescued/999999999999");
+    chain.start(0..3);
+    chain.goes_on();
+    let restore = format!("restore --from 127.0.0.1:{} --heights 1", chain.port(1));
+    chain.folder.fails(&Chain::on(0, &restore), &["no room", "Bring the silent validators back"]);
 }

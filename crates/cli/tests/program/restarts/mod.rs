@@ -1,6 +1,7 @@
 //! Restarts, reboots and restored disks, with nothing but `init`, `run`, `confirm` and the generated config.
 
 mod anchors;
+mod bad_disks;
 mod intact;
 mod known_issues;
 mod lost_blocks;
