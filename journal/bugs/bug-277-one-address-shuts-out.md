@@ -15,3 +15,5 @@
 **Other ways, and wrong guesses.** Turns and closing by address were not enough. No payment failed, but they took 1.6 to 3.2 s. The core's inbox was suspected, but 3,500 connections stood in the kernel's queue, for the thread that took them also wrote the metrics.
 
 **Again, once all places were taken.** A model that tested the fix, and wrote none of it, ran the first script on a busier machine, and payments took 2.1 to 4.4 s. The two passes over 8,192 connections let the new thread take only 1,500 a second, so the merchant stood in the kernel's queue again. Now one look frees 64 places, in the same order as before. Beside 7,000 connections a second, payments took at most 0.8 s among the first twelve, and the thread was busy for 7 s of 30. `one_look_at_all_connections_makes_room_for_many_and_takes_no_address_below_its_share` fails without it. A full node closes up to 63 connections sooner than it must.
+
+**Addresses that counted as one.** An address was known by a hash of 16 bits, so among 300 two shared their turns half the time, and a test had been given addresses that did not. The hash now has 64 bits, and the test its first addresses. `every_address_has_turns_of_its_own` failed before.

@@ -16,12 +16,12 @@ const FLOORS: f64 = 0.05;
 /// Whatever one is given is compared with what it would have got, had that been shared by stake among all who are asking.
 /// The one that is least ahead goes next. Nothing is saved up by waiting or by staying away, but a place among equals.
 #[derive(Debug, Clone)]
-pub struct Turns<T> {
+pub struct Turns<T, K = ValidatorId> {
     stakes: Arc<[Stake]>,
     /// [`FLOORS`] of their sum.
     floors: f64,
     /// Of those that wait or are ahead.
-    lines: BTreeMap<ValidatorId, Line<T>>,
+    lines: BTreeMap<K, Line<T>>,
     waiting: usize,
     /// Counts the items that have come, and the times that leads have changed.
     clock: u64,
@@ -55,7 +55,7 @@ impl Place {
     }
 }
 
-impl<T> Turns<T> {
+impl<T, K: Copy + Ord + Into<usize>> Turns<T, K> {
     /// For validators with these `stakes`. Any other counts for the least that there can be.
     pub fn new(stakes: Arc<[Stake]>) -> Self {
         let places = vec![Place::default(); stakes.len()];
@@ -69,23 +69,23 @@ impl<T> Turns<T> {
     }
 
     /// How many items wait in the line of `peer`.
-    pub fn waiting(&self, peer: ValidatorId) -> usize {
+    pub fn waiting(&self, peer: K) -> usize {
         self.lines.get(&peer).map_or(0, |line| line.items.len())
     }
 
     /// Puts `item` at the end of the line of `peer`.
-    pub fn push(&mut self, peer: ValidatorId, item: T) {
+    pub fn push(&mut self, peer: K, item: T) {
         self.line_for_item(peer).push_back(item);
     }
 
     /// Puts what is left of an item back at the head of its line.
-    pub fn put_back(&mut self, peer: ValidatorId, item: T) {
+    pub fn put_back(&mut self, peer: K, item: T) {
         self.line_for_item(peer).push_front(item);
     }
 
     /// The next item of those whose peer `is_eligible`. Among equals the larger stake goes first, so a crowd of small keys
     /// does not stand in its way. But not twice running, or keys that ask in rotation would keep a smaller one out.
-    pub fn pop(&mut self, is_eligible: impl Fn(ValidatorId) -> bool) -> Option<(ValidatorId, T)> {
+    pub fn pop(&mut self, is_eligible: impl Fn(K) -> bool) -> Option<(K, T)> {
         let waiting = self.lines.iter().filter(|(peer, line)| !line.items.is_empty() && is_eligible(**peer));
         // Numbers that are not negative are in the order of their bits.
         let (&oldest, _) = waiting.clone().min_by_key(|(_, it)| (it.lead.to_bits(), it.place))?;
@@ -103,7 +103,7 @@ impl<T> Turns<T> {
     }
 
     /// Takes from the head of each line the items that are `stale`.
-    pub fn pop_stale(&mut self, is_stale: impl Fn(&T) -> bool) -> Vec<(ValidatorId, T)> {
+    pub fn pop_stale(&mut self, is_stale: impl Fn(&T) -> bool) -> Vec<(K, T)> {
         let mut stale = Vec::new();
         for (&peer, line) in &mut self.lines {
             let count = line.items.iter().take_while(|item| is_stale(item)).count();
@@ -114,7 +114,7 @@ impl<T> Turns<T> {
     }
 
     /// Notes that `peer` has been given something that costs so much.
-    pub fn charge(&mut self, peer: ValidatorId, cost: usize) {
+    pub fn charge(&mut self, peer: K, cost: usize) {
         let stake = self.line(peer).stake;
         let floor = self.floors / self.lines.len() as f64;
         let weight = |stake: Stake| floor.max(stake as f64);
@@ -136,7 +136,7 @@ impl<T> Turns<T> {
             if line.lead > 0.0 {
                 line.place = Place { ahead_at: self.clock, last_lead: line.lead.to_bits() };
             }
-            if let Some(kept) = self.places.get_mut(usize::from(peer)) {
+            if let Some(kept) = self.places.get_mut(peer.into()) {
                 *kept = line.place;
             }
             line.lead = if line.lead > due { line.lead - due } else { 0.0 };
@@ -144,10 +144,10 @@ impl<T> Turns<T> {
         });
     }
 
-    fn line_for_item(&mut self, peer: ValidatorId) -> &mut VecDeque<T> {
+    fn line_for_item(&mut self, peer: K) -> &mut VecDeque<T> {
         self.waiting += 1;
         self.clock += 1;
-        let (place, is_validator) = (Place::at(self.clock), usize::from(peer) < self.places.len());
+        let (place, is_validator) = (Place::at(self.clock), peer.into() < self.places.len());
         let line = self.line(peer);
         if line.items.is_empty() && !is_validator {
             line.place = place;
@@ -155,9 +155,9 @@ impl<T> Turns<T> {
         &mut line.items
     }
 
-    fn line(&mut self, peer: ValidatorId) -> &mut Line<T> {
-        let stake = self.stakes.get(usize::from(peer)).map_or(1, |&stake| stake.max(1));
-        let place = self.places.get(usize::from(peer)).copied().unwrap_or_default();
+    fn line(&mut self, peer: K) -> &mut Line<T> {
+        let stake = self.stakes.get(peer.into()).map_or(1, |&stake| stake.max(1));
+        let place = self.places.get(peer.into()).copied().unwrap_or_default();
         self.lines.entry(peer).or_insert(Line { items: VecDeque::new(), stake, lead: 0.0, place })
     }
 }
@@ -191,7 +191,7 @@ mod tests {
     #[test]
     fn one_who_has_had_nothing_does_not_wait_for_a_crowd_of_smaller_keys() {
         let mut turns = Turns::new([vec![1; 100], vec![2]].concat().into());
-        (0..=100).for_each(|peer| turns.push(peer, ()));
+        (0..=100_u16).for_each(|peer| turns.push(peer, ()));
         assert_eq!(turns.pop(|_| true), Some((100, ())));
     }
 }

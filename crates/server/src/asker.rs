@@ -12,11 +12,11 @@ tokio::task_local! {
     static CURRENT: Cell<Asker>;
 }
 
-/// Two that have the same numbers by chance count as one: they share their turns, their room and their places.
+/// One connection of one client.
 #[derive(Debug, Clone, Copy, Default, PartialEq, Eq, PartialOrd, Ord)]
 pub(crate) struct Asker {
     /// Stands for an IPv4 address, or an IPv6 /64.
-    pub(crate) origin: u16,
+    pub(crate) origin: usize,
     pub(crate) connection: u16,
 }
 
@@ -28,7 +28,7 @@ impl Asker {
             IpAddr::V4(address) => SECRET.hash_one(address),
             IpAddr::V6(address) => SECRET.hash_one(&address.octets()[..8]),
         };
-        Self { origin: origin as u16, connection }
+        Self { origin: origin as usize, connection }
     }
 
     /// The node's own work has the default one.
@@ -48,14 +48,13 @@ impl Asker {
 }
 
 #[cfg(test)]
-mod known_issues {
+mod tests {
     use std::collections::BTreeSet;
 
     use super::*;
 
-    /// A node takes so many connections. That no two of their origins agree has a chance of under one in 10^200.
+    /// A node takes so many connections.
     #[test]
-    #[should_panic(expected = "two addresses share their turns")]
     fn every_address_has_turns_of_its_own() {
         let origin = |number: u32| Asker::new(number.to_be_bytes().into(), 0).origin;
         assert!(BTreeSet::from_iter((0..8192).map(origin)).len() == 8192, "two addresses share their turns");

@@ -37,10 +37,10 @@ struct State {
     least_refused: Option<usize>,
     held_by_asker: BTreeMap<Asker, usize>,
     /// By origin, as are the next two.
-    held: BTreeMap<u16, usize>,
+    held: BTreeMap<usize, usize>,
     /// One item for each of `lines`.
-    origins: Turns<u16>,
-    lines: BTreeMap<u16, Turns<Waiting>>,
+    origins: Turns<usize, usize>,
+    lines: BTreeMap<usize, Turns<Waiting>>,
     arrivals: usize,
 }
 
@@ -64,7 +64,7 @@ pub(crate) struct Holding {
 }
 
 /// Clients have no stakes, so all count the same.
-fn equal_turns<T>() -> Turns<T> {
+fn equal_turns<T, K: Copy + Ord + Into<usize>>() -> Turns<T, K> {
     Turns::new(Arc::default())
 }
 
@@ -121,7 +121,7 @@ impl Gate {
         state.forget_those_who_left();
         let refused = state.least_refused.take();
         let State { held, portion, .. } = &*state;
-        let portions = |origin: &u16| held.get(origin).map_or(0, |it| it.div_ceil(*portion));
+        let portions = |origin: &usize| held.get(origin).map_or(0, |it| it.div_ceil(*portion));
         let least = state.lines.keys().map(portions).chain(refused.map(|it| it.div_ceil(*portion))).min();
         let holders = state.held_by_asker.iter().filter_map(|(&asker, &amount)| {
             let portions_of_address = portions(&asker.origin);

@@ -1,10 +1,10 @@
 //! Which lane a connection runs in, and which connection goes when there are too many.
 
-use std::collections::{BTreeMap, VecDeque};
+use std::collections::{BTreeMap, HashMap, VecDeque};
 use std::future::poll_fn;
 use std::iter::from_fn;
 use std::sync::Arc;
-use std::sync::atomic::{AtomicU16, Ordering::Relaxed};
+use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
 use std::task::{Context, Poll};
 use std::time::{Duration, Instant};
 
@@ -39,7 +39,7 @@ const HOARDING_CHECK: Duration = Duration::from_millis(100);
 pub(super) struct Connection {
     pub(super) caller: Arc<Caller>,
     /// That of its last request's [`Asker`](crate::asker::Asker), or at first of its peer.
-    pub(super) origin: AtomicU16,
+    pub(super) origin: AtomicUsize,
     opened: Instant,
     state: Mutex<State>,
     task: AtomicWaker,
@@ -57,7 +57,7 @@ struct State {
 }
 
 impl Connection {
-    fn new(origin: u16, opened: Instant) -> Self {
+    fn new(origin: usize, opened: Instant) -> Self {
         let state =
             State { errand: Lane::Asking, haste: 0, answered: opened, claim_ends: opened, is_closed: false };
         Self {
@@ -141,7 +141,7 @@ impl Connections {
     }
 
     /// A newcomer always gets a place, for those who hold them all may be doing nothing with them.
-    pub(super) async fn admit(self: &Arc<Self>, number: u64, origin: u16, now: Instant) -> Place {
+    pub(super) async fn admit(self: &Arc<Self>, number: u64, origin: usize, now: Instant) -> Place {
         let _socket = self.sockets.clone().acquire_owned().await.expect("it is never closed");
         let (mut open, connection) = (self.open.lock(), Arc::new(Connection::new(origin, now)));
         if open.len() >= self.places {
@@ -154,23 +154,23 @@ impl Connections {
 
     /// Closes the weakest few of those that came well before the newcomer `number`.
     fn make_room(&self, open: &mut BTreeMap<u64, Arc<Connection>>, number: u64, now: Instant) {
-        let mut held = vec![0_u16; 1 << u16::BITS];
-        open.values().for_each(|it| held[usize::from(it.origin.load(Relaxed))] += 1);
-        let share = self.places.div_ceil(PLACES_PER_ADDRESS) as u16;
+        let mut held = HashMap::<usize, usize>::new();
+        open.values().for_each(|it| *held.entry(it.origin.load(Relaxed)).or_default() += 1);
+        let share = self.places.div_ceil(PLACES_PER_ADDRESS);
         let older = open.range(..number.saturating_sub((self.places / PLACES_PER_NEWCOMER) as u64));
         let mut weakest = Vec::from_iter(older.map(|(&number, it)| (it.state.lock().claim_ends, number, it)));
         weakest.sort_unstable_by_key(|&(claim_ends, number, _)| (claim_ends, number));
         let mut in_excess = BTreeMap::<usize, VecDeque<u64>>::new();
         for &(claim_ends, number, it) in &weakest {
-            let origin = usize::from(it.origin.load(Relaxed));
-            if held[origin] > share && !(it.caller.credit().is_left() && now < claim_ends) {
+            let origin = it.origin.load(Relaxed);
+            if held.get(&origin) > Some(&share) && !(it.caller.credit().is_left() && now < claim_ends) {
                 in_excess.entry(origin).or_default().push_back(number);
             }
         }
         let of_largest_holders = from_fn(|| {
-            in_excess.retain(|&origin, numbers| held[origin] > share && !numbers.is_empty());
-            let (&origin, numbers) = in_excess.iter_mut().max_by_key(|(origin, _)| held[**origin])?;
-            held[origin] -= 1;
+            in_excess.retain(|origin, numbers| held[origin] > share && !numbers.is_empty());
+            let (&origin, numbers) = in_excess.iter_mut().max_by_key(|(origin, _)| held[*origin])?;
+            *held.get_mut(&origin)? -= 1;
             numbers.pop_front()
         });
         let in_turn = of_largest_holders.chain(Vec::from_iter(weakest.iter().map(|&(_, number, _)| number)));
@@ -247,7 +247,7 @@ mod tests {
     fn one_look_at_all_connections_makes_room_for_many_and_takes_no_address_below_its_share() {
         let (all, now) = (Connections::new(1024, Arc::default()), Instant::now());
         let arrive = |number: u64| {
-            let origin = if number < 18 { 1 } else { number as u16 };
+            let origin = if number < 18 { 1 } else { number as usize };
             let place = all.admit(number, origin, now).now_or_never().unwrap();
             place.connection.lane(if origin == 1 { now + PAUSE } else { now });
             place

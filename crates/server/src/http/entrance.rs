@@ -16,8 +16,8 @@ pub(super) const BEGUN_AT_ONCE: usize = 4;
 
 pub(super) struct Entrance {
     pub(super) common: Semaphore,
-    /// By origin, of which there are only 65,536.
-    own: Mutex<HashMap<u16, Weak<Semaphore>>>,
+    /// By origin.
+    own: Mutex<HashMap<usize, Weak<Semaphore>>>,
 }
 
 impl Entrance {
@@ -31,7 +31,7 @@ impl Entrance {
         work.await
     }
 
-    fn queue_of(&self, origin: u16) -> Arc<Semaphore> {
+    fn queue_of(&self, origin: usize) -> Arc<Semaphore> {
         let mut own = self.own.lock();
         if let Some(queue) = own.get(&origin).and_then(Weak::upgrade) {
             return queue;

@@ -168,14 +168,16 @@ mod tests {
                 let scene = Self(self.0.clone(), self.1.clone());
                 tokio::spawn(async move {
                     loop {
-                        scene.fetch(Asker { origin: 1 + number / 16, connection: number }, 2).await;
+                        scene
+                            .fetch(Asker { origin: 1 + usize::from(number) / 16, connection: number }, 2)
+                            .await;
                     }
                 });
             }
         }
 
         /// Fills the room with one block for each address, from 1 on.
-        fn fill(&self, kb_per_s: impl Fn(u16) -> usize) -> Vec<JoinHandle<bool>> {
+        fn fill(&self, kb_per_s: impl Fn(usize) -> usize) -> Vec<JoinHandle<bool>> {
             let fetch = |origin| self.fetch(Asker { origin, connection: 0 }, kb_per_s(origin));
             (1..=25).map(fetch).map(tokio::spawn).collect()
         }

@@ -224,8 +224,6 @@ async fn converse(
 
 #[cfg(test)]
 mod tests {
-    use std::collections::BTreeSet;
-
     use axum::extract::Path;
     use axum::http::StatusCode;
     use axum::routing::get;
@@ -287,15 +285,11 @@ mod tests {
         };
         let (_threads, address) = start(Router::new().route("/", get(block)), backlogs);
 
-        // Two addresses with the same origin count as one, which is not given the last of the room.
-        let mut origins = BTreeSet::new();
-        let mut clients =
-            (0..=u8::MAX).filter(|&it| origins.insert(Asker::new([192, 0, 2, it].into(), 0).origin));
-        let (latecomer, mut hoarders) = (clients.next().unwrap(), Vec::new());
-        for client in clients.take(25) {
+        let mut hoarders = Vec::new();
+        for client in 1..=25 {
             hoarders.push(ask(address, client).await);
         }
-        while !ask(address, latecomer).await.0 {}
+        while !ask(address, 0).await.0 {}
         assert!(*count.borrow() > 0, "it had to wait for the write timeout");
     }
 }
