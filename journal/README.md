@@ -432,6 +432,8 @@ The first 47 are numbered by their harm, worst first. Those that are still open 
 - [215. One damaged stretch of the log caused hundreds of refusals](bugs/bug-215-refusals-after-damage.md)
 - [216. One lost volume hid the slots of sound ones](bugs/bug-216-lost-volume-hides-slots.md)
 - [217. After a restart of all, old blocks were sought among keys that were long gone](bugs/bug-217-blocks-sought-among-the-departed.md)
+- [218. A key voted twice after a move, a copy, a second `init` or a rollback](bugs/bug-218-a-key-votes-twice.md)
+- [219. Retired keys led a validator with an empty disk onto a false chain](bugs/bug-219-retired-keys-mislead-a-validator.md)
 - [221. A chain that needed its newcomers stood for good after a restart of all](bugs/bug-221-snapshots-only-in-memory.md)
 - [222. One that restarted as an epoch began voted before it had caught up](bugs/bug-222-votes-before-the-boundary-block.md)
 - [226. Liars kept a last copy from coming back, and a pause remade an epoch](bugs/bug-226-liars-and-pauses-hold-up-shares.md)
@@ -488,6 +490,10 @@ The first 47 are numbered by their harm, worst first. Those that are still open 
 - [279. TypeScript's errors showed a liar's words](bugs/bug-279-nodes-words.md)
 - [280. Half of a follower's sources could vouch for an old chain](bugs/bug-280-half-the-sources.md)
 - [282. A follower gave transfers to sources that were cut off](bugs/bug-282-transfers-for-cut-off-sources.md)
+- [283. A follower let a third of a burst expire beside empty blocks](bugs/bug-283-burst-expires-at-a-follower.md)
+- [285. The clients' own retries shut a merchant out of the proxy](bugs/bug-285-retries-shut-out.md)
+- [286. Behind one URL, clients stayed with a dead end](bugs/bug-286-dead-ends-behind-one-url.md)
+- [287. Transfers expired in the clients' own queues](bugs/bug-287-expired-in-our-queues.md)
 - [288. `follow --from-snapshot` never started with a short replay window](bugs/bug-288-snapshot-gone-too-soon.md)
 - [289. Calls outlasted their timeouts, and ignored an abort](bugs/bug-289-timeouts.md)
 - [290. On long slots, barriers failed with no fault](bugs/bug-290-barriers-on-long-slots.md)
@@ -523,3 +529,7 @@ The first 47 are numbered by their harm, worst first. Those that are still open 
 - [339. `tidewater epochs` hung beside a running devnet](bugs/bug-339-epochs-waits-for-a-devnet.md)
 - [340. Four alerts fired at every newcomer](bugs/bug-340-alerts-at-a-newcomer.md)
 - [341. Operators' commands misled at a follower](bugs/bug-341-commands-at-a-follower.md)
+- [344. Two damaged transfers cost a validator its log](bugs/bug-344-two-transfers-cost-the-log.md)
+- [345. After a leap, one flipped bit cost a validator its log](bugs/bug-345-one-bit-after-a-leap.md)
+- [346. A damaged transfer at the log's end needed `confirm`](bugs/bug-346-last-transfer-needs-confirm.md)
+- [347. The spare watermark was not read if the first was damaged](bugs/bug-347-spare-watermark-unread.md)

@@ -287,7 +287,10 @@ mod tests {
         let gate = Gate::new(1, 1);
         let _held = gate.try_take(Asker::default(), 1);
         for number in 0..2_000 {
-            for asker in [Asker { origin: number, connection: 0 }, Asker { origin: 0, connection: number }] {
+            for asker in [
+                Asker { origin: usize::from(number), connection: 0 },
+                Asker { origin: 0, connection: number },
+            ] {
                 assert!(asker.scope(gate.wait(1)).now_or_never().is_none());
             }
         }

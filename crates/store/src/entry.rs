@@ -40,6 +40,13 @@ pub(crate) enum Entry {
     /// The blocks below this height have been given up.
     DroppedBelow(Height),
     Epoch(EpochRecord),
+    /// A copy of a checkpoint's pledges, with all our votes from `fence` on. It counts only if nothing before it vouches for them.
+    Summary {
+        fence: Slot,
+        led: Slot,
+        votes: Vec<SignedVote>,
+        certificates: Vec<Certificate>,
+    },
 }
 
 impl Entry {

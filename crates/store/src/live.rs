@@ -4,7 +4,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use tidewater_chain::{BlockId, Certificate, Chain, Evidence, Height, SignedVote, Slot};
+use tidewater_chain::{BlockId, Certificate, Chain, Evidence, Height, SignedVote, Slot, epoch_of};
 
 use crate::entry::Entry;
 use crate::retention::Leaps;
@@ -45,6 +45,15 @@ impl Live {
             }
             Entry::Leading(slot) => self.led = self.led.max(slot),
             Entry::Fence(slot) => self.fence = Some(slot),
+            Entry::Summary { fence, led, votes, certificates } if self.fence.is_none() => {
+                let pledges = votes
+                    .into_iter()
+                    .map(Entry::Vote)
+                    .chain(certificates.into_iter().map(Entry::Certificate));
+                pledges
+                    .chain([Entry::Leading(led), Entry::Fence(fence)])
+                    .for_each(|it| self.note(chain, tip, at, it));
+            }
             Entry::Revocation => self.fence = None,
             Entry::DroppedBelow(first) => {
                 self.dropped = self.dropped.max(first.saturating_sub(1));
@@ -79,6 +88,17 @@ impl Live {
     /// That comes last, even if it is to no window, and so shows that a copy of them is whole.
     pub(crate) fn lasting_pledges(&self) -> Vec<Entry> {
         self.certificates.iter().cloned().map(Entry::Certificate).chain([Entry::Leading(self.led)]).collect()
+    }
+
+    /// There is none for a fence of an earlier epoch than the final block in slot `tip`, for it may not hold in that one's.
+    pub(crate) fn summary(&self, tip: Slot) -> Option<Entry> {
+        let fence = self.fence.filter(|&fence| epoch_of(fence) >= epoch_of(tip))?.max(tip);
+        Some(Entry::Summary {
+            fence,
+            led: self.led,
+            votes: self.votes.clone(),
+            certificates: self.certificates.clone(),
+        })
     }
 
     /// Keeps the last copy of each, for an earlier one may have been lost.

@@ -42,7 +42,7 @@ pub const SHARED_MEMORY: &str = "/dev/shm";
 const BYTES: usize = 32;
 
 /// So much of the log's end is hashed, to tell it from a copy that has since grown as long.
-const TAIL_BYTES: usize = PAGE_BYTES as usize;
+pub(crate) const TAIL_BYTES: usize = PAGE_BYTES as usize;
 
 /// The validator whose votes a data folder holds.
 #[derive(Debug, Clone, PartialEq, Eq)]

@@ -2,7 +2,7 @@
 
 use std::fs;
 
-use tidewater_chain::{Height, Record};
+use tidewater_chain::{Height, Record, Recovered};
 use tidewater_store::{Error, Opened};
 
 use crate::world::{World, append, eventually, flip, locate};
@@ -141,13 +141,19 @@ fn a_block_that_was_written_long_before_its_turn_is_kept() {
     check_from(&world, &world.open(), 1249, 1251);
 }
 
+/// Checks that the log has a fence, and every vote from there up to the height `last`.
+fn check_votes(world: &World, recovered: &Recovered, last: Height) {
+    let first = recovered.fence.expect("it has lost its fence").div_ceil(2);
+    assert!(first <= last && (first..=last).all(|height| recovered.votes.contains(&world.vote(height))));
+}
+
 #[test]
 fn without_checkpoints_the_chain_is_fetched_again() {
     let world = with_small_files(1200);
     advance_dropping(&world, &mut world.open(), 1200, 1);
     world.files_in("checkpoints").iter().try_for_each(fs::remove_file).unwrap();
     let mut store = world.open();
-    assert_eq!(store.recovered.fence, None);
+    check_votes(&world, &store.recovered, 1200);
     world.advance(&mut store, 20);
     world.check(&store, 20);
 }
@@ -303,4 +309,36 @@ fn blocks_that_are_left_behind_side_by_side_make_one_range() {
     other.advance(&mut source, 50);
     store.log.leap(source.ledger.snapshot(), None).unwrap();
     assert_eq!(store.archive.leaps().left_behind, Vec::from_iter(Some(1..31)));
+}
+
+/// The log's first file, which has the fence, is gone.
+#[test]
+fn a_log_vouches_for_its_votes_though_no_checkpoint_can_be_used() {
+    for leaps in [false, true] {
+        let (world, other) = (with_small_files(1002), World::new(1000, 12));
+        let mut store = world.open();
+        advance_dropping(&world, &mut store, 850, 100);
+        append(&mut store, &[Record::Vote(world.vote(1001)), Record::Leading(2004)]);
+        advance_dropping(&world, &mut store, 900, 100);
+        if leaps {
+            let mut source = other.open();
+            other.advance(&mut source, 1000);
+            store.log.leap(source.ledger.snapshot(), None).unwrap();
+        }
+        append(&mut store, &[Record::Vote(world.vote(1002))]);
+        store.log.sync().unwrap();
+        drop(store);
+        assert!(!world.segment().exists());
+        world.files_in("checkpoints").iter().for_each(|path| flip(path, 9));
+
+        let recovered = world.open().recovered;
+        check_votes(&world, &recovered, 900);
+        assert_eq!(recovered.led, 2004);
+        assert!([1001, 1002].iter().all(|&height| recovered.votes.contains(&world.vote(height))));
+
+        let last = world.files_in("log").pop().unwrap();
+        let (vote, bytes) = (borsh::to_vec(&world.vote(1002)).unwrap(), fs::read(&last).unwrap());
+        flip(&last, bytes.windows(vote.len()).rposition(|it| it == vote).unwrap());
+        assert_eq!(world.open().recovered.fence, None, "it vouches for a vote that is lost");
+    }
 }
