@@ -26,4 +26,8 @@ A start from a checkpoint of 0.2.0 reads up to 1,200 rows more. If it lacks thos
 **What is left.** If every validator has a folder of 0.2.0 with both files old, nobody has the change, and the chain stops before its block. A newer `epochs` from any follower or backup should end that.
 In that last case an operator who confirms a restored folder is believed, as for any backup. Nor is there any such doubt if the label says that the chain has had no change, or every upgrade from 0.1.0 could need `confirm`. To slip through there, a restore must bring back the old label, delete both files of epochs, and leave the new log. And if a passed-over checkpoint was the only one that the log reaches back to, the validator lacks its log until its next fence, or its next start after the change is fetched.
 
-**Still open after a third model's try.** Changes that 0.2.0 learned are not copied to the log, so such a folder still gives up its log if both files of epochs are damaged. And the peers' answer is kept only in memory, so validators in doubt that all restart wait for each other, until `confirm`. That wait is new. It stays, for the fork was worse. Logging both facts should mend them, and was not tried.
+**What a third model found.** Changes that 0.2.0 had learned were not in the log, so such a folder still gave up its log if both files of epochs were damaged. A start now logs whatever only the files have.
+And the peers' answer was kept only in memory, so validators that had been in doubt waited for each other after a restart of all. It is now an entry of the log, which 0.2.0 passes over. An operator's `confirm` is not logged.
+`changes_that_0_2_0_has_learned_outlast_…` and `a_folder_of_0_2_0_says_if_it_may_have_leapt_…` fail without these.
+
+If over 40% are in doubt at their very first start, they still wait for `confirm`. To count each other's word would let the restored 60% of the first case agree that there is no change.

@@ -17,5 +17,5 @@ With no change known, the proof fails only after a whole activation delay withou
 
 **What it cost.** If slots are skipped just before a boundary, a fence waits for the next final block.
 
-**What is left.** A rebooted validator that the next epoch needs, and whose fence would lie beyond the boundary, makes the chain wait for `confirm` (bug 223). It cannot be told from a backup of one that has voted in the new epoch, and too few vote there to give it a fence.
+**What is left.** A rebooted validator can still make the chain [wait for `confirm`](bug-223-reboot-near-a-change.md).
 And in a whole activation delay without a final block, a boundary block that it has not seen, or has seen skipped, can still win after it has passed its fence.

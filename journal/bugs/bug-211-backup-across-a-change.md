@@ -9,3 +9,6 @@
 **The fix** is that of [201](bug-201-forgotten-change.md), and so is the cost. The files are written only after all has been merged, and a start leaves alone a copy that it cannot read.
 
 **The tests.** `a_start_takes_the_newer_of_two_files_of_epochs` and `a_final_change_outlasts_a_restore_of_both_files_of_epochs` fail without it.
+
+**What that missed,** as another model found: a backup that spans a chain's *first* change has the new label and no file of epochs, and its sound log was set aside. That rule is gone. Missing files now count as old ones, so the ledger stops before any change that it lacks.
+`a_log_from_before_the_first_change_is_kept_beside_a_later_label` fails without it.

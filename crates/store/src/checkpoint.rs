@@ -50,6 +50,12 @@ impl History {
         }
     }
 
+    pub(crate) fn on_changes_known(&mut self, height: Height) {
+        if self.unchecked <= height {
+            self.unchecked = 0;
+        }
+    }
+
     /// The checkpoints of releases up to 0.2.0 end before it.
     fn read_if_there(reader: &mut impl Read) -> io::Result<Self> {
         let mut rest = Vec::new();

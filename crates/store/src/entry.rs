@@ -47,6 +47,7 @@ pub(crate) enum Entry {
         votes: Vec<SignedVote>,
         certificates: Vec<Certificate>,
     },
+    ChangesKnown(Height),
 }
 
 impl Entry {

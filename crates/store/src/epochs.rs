@@ -13,7 +13,7 @@ use tidewater_chain::{BlockKind, Chain, EpochRecord, Header, Height, epoch_of};
 
 use crate::error::{Context, Error, Result, unless_damaged};
 use crate::files::{PacedFile, if_present};
-use crate::folder::{Folder, Label};
+use crate::folder::Folder;
 use crate::reader::Reader;
 use crate::retention::add_epoch_record;
 use crate::seal::{CHECKSUM_BYTES, encode, seal, unseal};
@@ -27,8 +27,8 @@ fn seed(chain: &Chain) -> u64 {
 
 /// Reads the records of the folder `dir`, and gives them to `chain`. A chain that has had no proposal has no file.
 ///
-/// `None` if both copies are lost or damaged. A read that fails may work later, so that is an error.
-pub(crate) fn read(dir: &Path, label: &Label, chain: &Chain) -> Result<Option<Vec<EpochRecord>>> {
+/// There are none if both copies are lost or damaged. A read that fails may work later, so that is an error.
+pub(crate) fn read(dir: &Path, chain: &Chain) -> Result<Vec<EpochRecord>> {
     let copies = COPIES.map(|name| if_present(fs::read(dir.join(name))));
     let is_sound = |bytes: &&Vec<u8>| unseal::<()>(seed(chain), bytes).is_some();
     let mut records = None;
@@ -39,7 +39,7 @@ pub(crate) fn read(dir: &Path, label: &Label, chain: &Chain) -> Result<Option<Ve
     if records.is_none() {
         copies.into_iter().try_for_each(|copy| copy.map(drop)).context("read", &dir.join(COPIES[0]))?;
     }
-    Ok(records.or_else(|| (!label.has_epochs()).then(Vec::new)))
+    Ok(records.unwrap_or_default())
 }
 
 /// Gives `records` and `chain` what they lack of those `found` elsewhere in the folder `dir`.
@@ -116,7 +116,7 @@ pub(crate) fn check_below(
 /// Gives `chain` the epochs that the folder `dir` has of it. Unlike opening the folder, this changes nothing there.
 pub fn read_epochs(dir: &Path, chain: &Chain) -> Result<()> {
     match crate::folder::peek(dir).filter(|label| label.chain_id == chain.id()) {
-        Some(label) => read(dir, &label, chain).map(drop),
+        Some(_) => read(dir, chain).map(drop),
         None => Ok(()),
     }
 }
@@ -159,7 +159,7 @@ mod tests {
     use super::*;
 
     #[test]
-    fn either_copy_gives_back_the_epochs_and_a_folder_that_has_lost_both_starts_as_an_empty_one() {
+    fn either_copy_gives_back_the_epochs_and_so_does_the_log() {
         let losses: [fn(&Path) -> std::io::Result<()>; 2] =
             [|it| std::fs::write(it, "damage"), |it| std::fs::remove_file(it)];
         for lose in losses {
@@ -182,8 +182,7 @@ mod tests {
                 assert_eq!(known().unwrap(), (1, 2, Some(0)));
             }
             COPIES.into_iter().for_each(|name| lose(&data.join(name)).unwrap());
-            assert_eq!([known().unwrap(), known().unwrap()], [(0, 1, None); 2]);
-            assert!(["log", "label"].iter().all(|it| data.join("unreadable-1").join(it).exists()));
+            assert_eq!([known().unwrap(), known().unwrap()], [(1, 2, Some(0)); 2]);
         }
     }
 }

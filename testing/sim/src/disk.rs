@@ -269,7 +269,7 @@ impl Disk {
             Record::Certificate(certificate) => Entry::Certificate(certificate),
             Record::Leading(slot) => Entry::Leading(slot),
             Record::Fence(slot) => Entry::Fence(slot),
-            Record::Trust => return Ok(()),
+            Record::Trust | Record::ChangesKnown(_) => return Ok(()),
             Record::Epoch(record) => Entry::Epoch(record),
             Record::Revocation => Entry::Revocation,
             Record::Evidence(evidence) => {

@@ -121,7 +121,7 @@ fn a_restart_after_any_record_around_a_boundary_gives_back_the_epochs_the_votes_
 }
 
 #[test]
-fn a_newcomers_folder_has_its_epochs_from_init_on_and_its_log_vouches_for_nothing_without_them() {
+fn a_newcomers_folder_has_its_epochs_from_init_on_and_keeps_its_log_without_them() {
     let world = World::new(0, 0);
     let hash = world.test.change(changes()).hash;
     fs::remove_dir_all(world.path("")).unwrap();
@@ -133,5 +133,6 @@ fn a_newcomers_folder_has_its_epochs_from_init_on_and_its_log_vouches_for_nothin
     assert_eq!(latest().unwrap(), hash);
     ["epochs", "spare-epochs"].into_iter().for_each(|name| fs::remove_file(world.path(name)).unwrap());
     assert_eq!(latest().unwrap(), world.test.chain.id());
-    assert_eq!(open(&world).0.recovered.fence, None);
+    let recovered = open(&world).0.recovered;
+    assert_eq!((recovered.fence, recovered.epochs.len()), (Some(0), 0));
 }

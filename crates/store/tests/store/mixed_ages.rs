@@ -121,6 +121,10 @@ impl Case {
     }
 }
 
+fn lose_both_files(world: &World) {
+    ["epochs", "spare-epochs"].into_iter().for_each(|name| fs::remove_file(world.path(name)).unwrap());
+}
+
 #[test]
 fn a_final_change_outlasts_a_restore_of_both_files_of_epochs() {
     for (case, tip) in Case::each() {
@@ -134,9 +138,7 @@ fn a_final_change_outlasts_a_restore_of_both_files_of_epochs() {
 #[test]
 fn a_log_that_has_the_changes_outlasts_the_loss_of_both_files_of_epochs() {
     for (case, tip) in Case::each() {
-        ["epochs", "spare-epochs"]
-            .into_iter()
-            .for_each(|name| fs::remove_file(case.world.path(name)).unwrap());
+        lose_both_files(&case.world);
         assert_eq!(case.start(), (2, tip, true));
     }
 }
@@ -158,7 +160,6 @@ fn a_start_takes_the_newer_of_two_files_of_epochs() {
 fn a_folder_of_0_2_0_ends_its_chain_before_a_change_that_it_lacks_until_that_is_fetched() {
     for (case, tip) in Case::each() {
         case.strip();
-        assert_eq!(case.start(), (2, tip, true));
         case.backup.restore();
         assert_eq!(case.start(), (1, case.first + ANNOUNCED - 1, true));
         append(&mut open(&case.world).0, &[Record::Epoch(case.proof(2))]);
@@ -181,6 +182,10 @@ fn a_folder_of_0_2_0_says_if_it_may_have_leapt_over_a_change_that_it_lacks() {
     store.log.checkpoint(store.ledger.snapshot());
     drop(store);
     assert_eq!(case.start(), (1, case.first + 20, false), "a new checkpoint has hidden the doubt");
+    for (height, is_settled) in [(case.first + 18, false), (case.first + 20, true)] {
+        append(&mut open(&case.world).0, &[Record::ChangesKnown(height)]);
+        assert_eq!(case.start(), (1, case.first + 20, is_settled), "peers have answered for height {height}");
+    }
 }
 
 #[test]
@@ -198,4 +203,30 @@ fn a_log_remembers_how_far_it_had_come_in_an_epoch_whose_end_it_has_leapt_over()
     let soonest_end = slot + (chain.latest_epoch().first_height - 1) - (case.first + 1);
     let lasts = [soonest_end, soonest_end + 1].map(|it| store.recovered.reached.lasts_until(&chain, it));
     assert_eq!(lasts, [true, false]);
+}
+
+#[test]
+fn changes_that_0_2_0_has_learned_outlast_the_loss_of_both_files_after_an_upgrade() {
+    for (case, tip) in Case::each() {
+        case.strip();
+        assert_eq!(case.start(), (2, tip, true));
+        lose_both_files(&case.world);
+        assert_eq!(case.start(), (2, tip, true));
+    }
+}
+
+/// The backup has listed the folder before the chain's first change, and read its label afterwards.
+#[test]
+fn a_log_from_before_the_first_change_is_kept_beside_a_later_label() {
+    let world = World::new(2, 1);
+    let mut store = world.open();
+    append(&mut store, &world.records(1));
+    store.log.sync().unwrap();
+    let before = [world.segment(), world.path("synced")].map(|path| (fs::read(&path).unwrap(), path));
+    let proof = world.test.change(vec![Change::Set(Parameter::Protocol(2))]).proof.clone().unwrap();
+    append(&mut store, &[Record::Epoch(EpochRecord::Proof(proof))]);
+    drop(store);
+    before.iter().for_each(|(bytes, path)| fs::write(path, bytes).unwrap());
+    lose_both_files(&world);
+    assert_eq!(open(&world).0.ledger.tip().height, 1);
 }

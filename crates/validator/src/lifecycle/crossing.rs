@@ -6,12 +6,12 @@
 use std::sync::Arc;
 
 use rand::Rng;
-use tidewater_chain::{Committee, Header, Reached, Record, Recovered, Slot, epoch_of};
+use tidewater_chain::{Committee, Header, Reached, Record, Recovered, SLOTS_PER_WINDOW, Slot, epoch_of};
 
 use super::{Joined, Life, Lifecycle, Rejoin};
 use crate::context::Context;
 use crate::view::View;
-use crate::{Note, Phase};
+use crate::{Counter, Note, Phase};
 
 /// Whether a log that is complete from `fence` on holds all that we have signed in the epoch that begins with `first_slot`, from
 /// there or from the fence on.
@@ -46,6 +46,16 @@ impl Lifecycle {
         self.reached.note(tip);
     }
 
+    /// For a log that is yet to be confirmed: the last slot that was final for our earlier self, if voters have shown that to be a
+    /// window before the boundary block. It then had no proof of the end, and signed nothing later, whatever its disk is.
+    fn stopped_before_the_end(&self, cx: &Context) -> Option<Slot> {
+        let rejoin = self.rejoin().filter(|it| it.has_log_to_lose() && !it.has_confirmed_log())?;
+        let is_sure = rejoin.fence().is_some() && self.hearing.is_none() && self.hearsay.is_none();
+        rejoin
+            .last_receipt()
+            .filter(|&slot| is_sure && self.reached.lasts_until(&cx.chain, slot + SLOTS_PER_WINDOW))
+    }
+
     /// The epoch of `committee` begins with `first_slot`, and `log` is what our log had of it at our start. Either we vote on, or
     /// our hellos begin again.
     pub(crate) fn cross(
@@ -55,6 +65,12 @@ impl Lifecycle {
         log: &Recovered,
     ) -> Option<Joined> {
         self.is_member = committee.contains(cx.me);
+        if let Some(last_receipt) = self.stopped_before_the_end(cx) {
+            self.life = Life::Joined { first_slot, last_receipt: Some(last_receipt) };
+            self.complete_from = first_slot;
+            cx.effects.count(Counter::Fenced, 1);
+            cx.effects.note(Note::Fenced(first_slot));
+        }
         let (fence, is_anchored) = match &self.life {
             Life::Rejoining(rejoin) => (rejoin.log_fence(), rejoin.has_confirmed_log()),
             Life::Joined { .. } => (Some(self.complete_from), true),

@@ -5,7 +5,7 @@
 use std::collections::BTreeSet;
 
 use tidewater_chain::{
-    Committee, EpochNumber, Height, SLOTS_PER_WINDOW, Slot, Stake, ValidatorId, epoch_of, quorum,
+    Committee, EpochNumber, Height, Record, SLOTS_PER_WINDOW, Slot, Stake, ValidatorId, epoch_of, quorum,
 };
 
 use super::Calls;
@@ -21,8 +21,8 @@ pub(super) struct Inquiry {
     nonce: u128,
     /// The slot of the last final block at our start.
     since: Slot,
-    /// A change that we have forgotten ends the epoch by this height.
-    until: Option<Height>,
+    /// That block's height, from the first tick on.
+    height: Option<Height>,
     calls: Calls,
     /// Those that vote, and have come as far as we have.
     level: BTreeSet<ValidatorId>,
@@ -30,13 +30,24 @@ pub(super) struct Inquiry {
     agreeing: BTreeSet<ValidatorId>,
     /// By enough of those, or by our operator. The others are still asked.
     pub(super) is_settled: bool,
+    /// Only the peers' word is, for our operator's holds for one start.
+    is_logged: bool,
 }
 
 impl Inquiry {
     pub(super) fn new(cx: &Context, committee: &Committee, nonce: u128) -> Self {
         let (level, agreeing) = Default::default();
         let calls = Calls::new(cx.me, committee.size().max(usize::from(cx.me) + 1));
-        Self { nonce, since: cx.tip_slot, until: None, calls, level, agreeing, is_settled: false }
+        Self {
+            nonce,
+            since: cx.tip_slot,
+            height: None,
+            calls,
+            level,
+            agreeing,
+            is_settled: false,
+            is_logged: false,
+        }
     }
 
     pub(super) fn on_welcome(&mut self, from: ValidatorId, it: &Welcome) {
@@ -68,13 +79,17 @@ impl Inquiry {
     /// To be called on every tick. Says whether the doubt is over, for the change is known or the epoch has outlasted it.
     pub(super) fn advance(&mut self, cx: &mut Context, view: View) -> bool {
         let (height, committee) = (view.ledger().tip().height, view.committee());
-        let until = *self.until.get_or_insert(cx.chain.boundary_height_after(height));
-        if cx.chain.epoch_after(self.since).is_some() || height > until {
+        let doubted = *self.height.get_or_insert(height);
+        if cx.chain.epoch_after(self.since).is_some() || height > cx.chain.boundary_height_after(doubted) {
             return true;
         }
         let stake = self.agreeing_stake(committee);
-        self.is_settled |= committee.reaches(stake, LIARS)
+        let is_agreed = committee.reaches(stake, LIARS)
             && committee.reaches(stake + committee.stake(cx.me), quorum::CERTIFICATE);
+        if is_agreed && !std::mem::replace(&mut self.is_logged, true) {
+            self.is_settled = true;
+            cx.effects.write_durably(Record::ChangesKnown(doubted));
+        }
         let (known, hash) = (cx.chain.latest_epoch().number, cx.chain.latest_epoch().hash);
         let is_wanted = |id| committee.contains(id) && !self.agreeing.contains(&id);
         for peer in self.calls.next(cx.now, cx.spaced(cx.timing.hello_interval), is_wanted) {

@@ -1,6 +1,7 @@
 //! After a pause or a cut, asks peers whether another copy of our key has voted meanwhile.
 //!
-//! A copy votes only from a fence, nine windows after it took our links. So it takes a gap that long in what we have seen.
+//! A copy votes only from a fence, nine windows after it took our links, or from a boundary that is a window away. So it takes
+//! such a gap in what we have seen.
 
 use std::collections::BTreeSet;
 
@@ -51,7 +52,8 @@ impl Lapse {
         let (committee, certified) = (votor.committee(), votor.highest_certified());
         let before = std::mem::replace(&mut self.seen, ours_from.map(|_| certified));
         if let Some((before, first)) = before.zip(ours_from)
-            && cx.chain.timeline().distance(before, certified) >= GAP_SLOTS
+            && cx.chain.timeline().distance(before, certified)
+                >= if before + 1 < votor.first_slot() { SLOTS_PER_WINDOW } else { GAP_SLOTS }
         {
             self.nonce = self.nonce.wrapping_add(1);
             let from = (before + GAP_SLOTS).max(first).max(votor.first_slot());

@@ -1,7 +1,7 @@
 //! The whole way from a start to a first vote, in two epochs of whole windows: fences, resuming from a log, and the boundary.
 //!
 //! Any validator may be killed or rebooted at any time, and some may come back on an old or an empty disk, or fail to read it.
-//! A validator resumes once
+//! Those may also leap over the boundary. A validator resumes once
 //! 60% has answered and nothing is becoming final. The liar and the network can bring both about at will, so here it may resume at
 //! any time. As in [`crate::fence`], everyone votes as far ahead as it may, and the liar signs everything and answers "genesis".
 
@@ -44,6 +44,8 @@ struct Node {
     is_unread: bool,
     /// The highest certificate in its log. The proof of the first epoch's end counts as one for [`SECOND_EPOCH`].
     certified: Window,
+    /// The first epoch is known to last so long. One that has leapt over its end has only a bound.
+    lasts_until: Window,
     /// For each epoch, the last window in which any of its lives has voted, and the last with a vote that its log lacks.
     voted: [Window; 2],
     lost: [Window; 2],
@@ -62,6 +64,8 @@ enum Flaw {
     PassesASuffixFenceWithALog,
     PassesASuffixFenceAfterAFailedRead,
     LeapWritesDownAFailedRead,
+    LeapForgetsHowFarItHadCome,
+    CrossesThoughTheBoundaryHadVotes,
 }
 
 #[derive(Debug, PartialEq, Eq)]
@@ -107,6 +111,7 @@ impl Model {
             complete_from: Some(1),
             is_unread: false,
             certified: 0,
+            lasts_until: self.boundary(),
             voted: [0; 2],
             lost: [0; 2],
         };
@@ -115,7 +120,7 @@ impl Model {
             for (k, &node) in nodes.iter().enumerate() {
                 self.judge(node).filter(|it| sought.contains(it)).map_or(Ok(()), Err)?;
                 let faults = if k < self.failing { faults(node, self.reads_fail) } else { Vec::new() };
-                for step in self.steps(&nodes, node).into_iter().chain(faults) {
+                for step in self.steps(&nodes, node, k < self.failing).into_iter().chain(faults) {
                     let mut next = nodes;
                     next[k] = step;
                     stack.extend(seen.insert(next).then_some(next));
@@ -140,7 +145,7 @@ impl Model {
 
     /// From where the log of `node` claims to have all its votes in an epoch.
     fn log_in(self, node: Node, number: usize) -> Option<Window> {
-        node.complete_from.filter(|&from| epoch(from) >= number || from <= self.boundary())
+        node.complete_from.filter(|&from| epoch(from) >= number || from <= node.lasts_until)
     }
 
     fn is_quorum(self, nodes: &[Node; 3], counts: impl Fn(&Node) -> bool) -> bool {
@@ -179,11 +184,19 @@ impl Model {
         self.vote(Node { complete_from: Some(from), ..node }, from, node.certified)
     }
 
-    fn steps(self, nodes: &[Node; 3], node: Node) -> Vec<Node> {
+    fn steps(self, nodes: &[Node; 3], node: Node, leaps: bool) -> Vec<Node> {
         let number = epoch(node.certified);
         let is_certified = |&window: &Window| self.is_quorum(nodes, |it| it.voted[number] >= window);
         let highest = self.windows(node).rfind(is_certified).unwrap_or(0);
-        let mut next = Vec::from_iter((number == 0 && highest >= self.boundary()).then(|| self.cross(node)));
+        // Votes to skip ahead make nothing final.
+        let has_ended = number == 0 && highest >= self.boundary() + self.ahead;
+        let mut next =
+            Vec::from_iter(has_ended.then(|| self.cross(Node { lasts_until: self.boundary(), ..node })));
+        let reached = if self.has(Flaw::LeapForgetsHowFarItHadCome) { 0 } else { node.certified };
+        next.extend(
+            (has_ended && leaps)
+                .then(|| self.cross(Node { lasts_until: self.boundary().min(reached + 1), ..node })),
+        );
         let fence = match node.life {
             Life::Starting { fence } => fence,
             Life::Voting { from } => {
@@ -203,7 +216,7 @@ impl Model {
         let is_careless = self.has(Flaw::PassesASuffixFenceWithALog)
             || (node.is_unread && self.has(Flaw::PassesASuffixFenceAfterAFailedRead));
         let keeps_log = log.is_some() && number == 0 && !is_careless;
-        if let Some(fence) = fence.filter(|&it| it <= highest + 1 && !(keeps_log && it > self.boundary())) {
+        if let Some(fence) = fence.filter(|&it| it <= highest + 1 && !(keeps_log && it > node.lasts_until)) {
             // A trusted log stays complete from where it was only if the next epoch is known, which it may or may not be.
             for complete_from in [trusted_unless(Flaw::FenceVouchesForTheLogBeforeIt), Some(fence)] {
                 let node = Node { complete_from: complete_from.or(Some(fence)), is_unread: false, ..node };
@@ -220,6 +233,14 @@ impl Model {
             Life::Voting { .. } => {
                 let log = self.log_in(node, usize::from(!self.has(Flaw::VotesOnFromASuffixFence)));
                 log.map_or(crossed, |from| self.resume(crossed, from))
+            }
+            // Those who gave it its fence had voted for no block beyond the window after their last certificate.
+            Life::Starting { fence: Some(fence) }
+                if fence - self.margin()
+                    + Window::from(!self.has(Flaw::CrossesThoughTheBoundaryHadVotes))
+                    < node.lasts_until =>
+            {
+                self.resume(Node { is_unread: false, ..crossed }, 0)
             }
             life if self.has(Flaw::CrossingKeepsTheFence) => Node { life, ..crossed },
             _ if self.has(Flaw::CrossingVouchesForTheLog) && node.lost != [0; 2] => {
@@ -275,6 +296,7 @@ fn a_validator_votes_twice_without_any_one_part_of_the_resume_rule() {
         VotesOnFromASuffixFence,
         ResumesFromASuffixFence,
         CountsAnswersOfStarters,
+        CrossesThoughTheBoundaryHadVotes,
     ] {
         assert_eq!(Model { flaw: Some(flaw), ..SMALL }.search(&[VotesTwice]), Err(VotesTwice), "{flaw:?}");
     }
@@ -283,6 +305,12 @@ fn a_validator_votes_twice_without_any_one_part_of_the_resume_rule() {
 #[test]
 fn an_intact_log_cannot_resume_once_it_has_passed_a_fence_among_the_suffix_blocks() {
     let flaw = Some(Flaw::PassesASuffixFenceWithALog);
+    assert_eq!(Model { flaw, ..SMALL }.search(&[CannotResume]), Err(CannotResume));
+}
+
+#[test]
+fn an_intact_log_cannot_resume_if_a_leap_forgets_how_far_it_had_come() {
+    let flaw = Some(Flaw::LeapForgetsHowFarItHadCome);
     assert_eq!(Model { flaw, ..SMALL }.search(&[CannotResume]), Err(CannotResume));
 }
 
