@@ -16,3 +16,5 @@ If it has no log and no source, it hears all the peers that it knows for 2.2 s b
 **Options that lost.** To take no change at all from peers would stop every founder that has lost its disk and has no sources, and gain little, for retired keys need forge no change. To wait for a majority of the sources would wait for ever once most have left.
 
 **What is left.** A validator that has missed the retirement, has no trusted hash, and hears no honest source or peer reads just what it would if those keys still ran the chain. There it must vote (D354, B16). A sleeper that has its log does not wait for dead sources, nor compare its peers' histories, or retired keys could stop any validator that restarts.
+
+**What the first fix got wrong,** as a model that tested it found. A proof that took 30 s to come counted as a dispute, so a plain cut stopped the validator. Now only a proof that does not fit does.

@@ -4,29 +4,23 @@
 //! before it follows any, and goes on only if they all tell of the same one.
 
 use std::collections::BTreeMap;
-use std::time::Duration;
 
 use tidewater_chain::{EpochNumber, Hash, ValidatorId};
 
-use crate::Time;
 use crate::context::Context;
-
-/// How long the proof of an epoch that a peer has named may take to come.
-const PATIENCE: Duration = Duration::from_secs(30);
+use crate::peers::Peers;
 
 #[derive(Debug)]
 pub(super) struct Hearsay {
     /// The latest epoch that was known at the start.
     pub(super) known: EpochNumber,
     claims: BTreeMap<ValidatorId, (EpochNumber, Hash)>,
-    /// The latest epoch, and since when we have waited for a later one.
-    waiting: (EpochNumber, Time),
 }
 
 impl Hearsay {
     pub(super) fn new(cx: &Context) -> Self {
         let known = cx.chain.latest_epoch().number;
-        Self { known, claims: BTreeMap::new(), waiting: (known, cx.now) }
+        Self { known, claims: BTreeMap::new() }
     }
 
     pub(super) fn on_status(&mut self, peer: ValidatorId, latest: EpochNumber, hash: Hash) {
@@ -38,14 +32,10 @@ impl Hearsay {
         self.dissent(cx).next().is_none()
     }
 
-    /// To be called on every tick. Gives a peer whose epoch we will never have.
-    pub(super) fn poll_dispute(&mut self, cx: &Context) -> Option<ValidatorId> {
+    /// A peer whose epoch we will never have: ours is another, or it is banned, as for a proof that does not follow from ours.
+    pub(super) fn disputant(&self, cx: &Context, peers: &Peers) -> Option<ValidatorId> {
         let latest = cx.chain.latest_epoch().number;
-        if self.is_agreed(cx) || latest > self.waiting.0 {
-            self.waiting = (latest, cx.now);
-        }
-        let is_overdue = cx.now >= self.waiting.1 + PATIENCE;
-        self.dissent(cx).find(|&(_, epoch)| epoch <= latest || is_overdue).map(|(peer, _)| peer)
+        self.dissent(cx).find(|&(peer, epoch)| epoch <= latest || peers.is_banned(peer)).map(|(peer, _)| peer)
     }
 
     fn dissent(&self, cx: &Context) -> impl Iterator<Item = (ValidatorId, EpochNumber)> {

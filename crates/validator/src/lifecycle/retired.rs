@@ -4,6 +4,7 @@ use tidewater_chain::{ValidatorId, epoch_of};
 
 use super::Lifecycle;
 use crate::context::Context;
+use crate::peers::Peers;
 use crate::{EpochMessage, Halt, Message};
 
 impl Lifecycle {
@@ -27,7 +28,7 @@ impl Lifecycle {
     }
 
     /// To be called on every tick.
-    pub(crate) fn poll_dispute(&mut self, cx: &Context) -> Option<Halt> {
-        self.hearsay.as_mut()?.poll_dispute(cx).map(Halt::Disputed)
+    pub(crate) fn poll_dispute(&self, cx: &Context, peers: &Peers) -> Option<Halt> {
+        self.hearsay.as_ref()?.disputant(cx, peers).map(Halt::Disputed)
     }
 }

@@ -367,7 +367,7 @@ impl Validator {
 
     /// To be called on every tick.
     pub(super) fn tend_epochs(&mut self) {
-        if let Some(halt) = self.lifecycle.poll_dispute(&self.cx) {
+        if let Some(halt) = self.lifecycle.poll_dispute(&self.cx, &self.peers) {
             return self.halt(halt);
         }
         self.note_epochs();
