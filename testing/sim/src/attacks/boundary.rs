@@ -317,8 +317,9 @@ fn newcomers_are_fed_by_the_archives_of_founders_who_have_left() {
 
 /// Nothing is final from the announcement to the end, and the next epoch needs a validator that rebooted meanwhile.
 #[test]
-fn a_log_can_still_be_confirmed_after_the_boundary_of_a_change_that_was_never_final() {
-    passes(&Plan::draw(3_304_139), "confirmed");
+fn a_rebooted_validator_needs_no_operator_after_the_boundary_of_a_change_that_was_never_final() {
+    let (verdict, summary) = play(&Plan::draw(3_304_139), false);
+    assert_eq!((verdict, summary.paths.to_string().contains("confirmed")), (Ok(()), false));
 }
 
 #[test]
