@@ -41,7 +41,15 @@ The test is `a_follower_stores_no_block_of_retired_keys_…`. The cost: one smal
 **A silent node of two made a paid transfer undecided,** with a timeout under 3.6 s. The survey of epochs held the receipt, whatever time the call had. Now it runs by itself, and the receipt of a transfer that the call has sent waits half the timeout at most. In Rust it begins when signing is slow, so the waits overlap.
 The test is `a_silent_node_does_not_keep_a_receipt_back_…`. The cost: a timeout under 7.2 s gives slow nodes less time to show a change. Expiries and look-ups still wait in full.
 
-## Open: one busy node of two
+## One busy node of two
 
 A third model showed what the vote of a `busy` node costs with no liar. While one node of two stays `busy`, old receipts fail, a new follower stays at height 0, and a new transfer ends undecided once a change is announced. Release 0.2.0 has no such vote.
-We kept it, for a forger beside a busy honest node looks the same, and can also replay the time when its change was only announced. Hash links up to a block of the latest committee would settle a past change, but take every header since, and were not built. `one_busy_node_of_two_…` is expected to fail.
+A forger beside a busy honest node looks the same, so the vote stays. But when only busy nodes stand in the way, two things now settle it.
+
+- **A past change.** The source gives every header from the block up to the present committee's first, and their hashes must link. An id is kept for every 256, so a follower walks down once. The vote is repeated meanwhile.
+- **An announced change.** Each block takes a slot, so the committee cannot have retired before that many slots have passed since the announcement's date. No node may have said that the new epoch has begun, for retired keys can give the announcement a new date.
+
+The clock only excuses a busy node, after the full wait. We did not let it spare the vote, for a slow clock alone would then let a forger through beside honest nodes.
+
+`one_busy_node_of_two_…` was an expected failure. `a_forger_beside_a_busy_node_…`, `a_busy_node_withholds_no_block_…` and their twins in TypeScript came with the fix.
+The cost: beside a busy node, a receipt from a day before a change takes 216,000 headers. If skipped slots delay the boundary, receipts wait for it from the time at which it could first have come. A client whose clock is far behind, and whose honest nodes are all busy, can be fooled as one whose honest nodes are down can.

@@ -13,7 +13,7 @@ type Vote = (api: Api) => Promise<boolean>;
  * By URL, the nodes that one stream has waited for in vain, and that would hold up its every block. Each is still asked,
  * and is waited for again once it answers, or has not been asked for a while.
  */
-export type Outages = Map<string, { until: number; isProbed: boolean }>;
+export type Outages = Map<string, { until: number; isProbed: boolean; reply: Reply }>;
 
 const mayPass = (failure: unknown) => isOneNodes(failure) || hasCode(failure, ["busy"]);
 
@@ -40,38 +40,44 @@ async function keepAsking(validators: Validators, url: string, vote: Vote, signa
   }
 }
 
-/** Fails unless `source` and those who `vote` with it outnumber those who vote against, or are too busy to say. */
-export async function hearObjections(validators: Validators, source: Api, vote: Vote, outages: Outages): Promise<void> {
+/** Which of them lies is not known, so this is no `Invalid`. */
+export const contradicted = () => new Error("another block is proven at that height: retired keys have leaked");
+
+/** Whether `source` and those who `vote` with it outnumber the rest, also the busy. If not, a vote against throws. */
+export async function hearObjections(
+  validators: Validators,
+  source: Api,
+  vote: Vote,
+  outages: Outages,
+): Promise<boolean> {
   const [call, others] = [new Deadline(Infinity, source.signal), validators.urls.filter((url) => url !== source.url)];
   const ask = async (url: string, signal?: AbortSignal) => {
     const reply = await keepAsking(validators, url, vote, signal);
-    if (reply !== "down") outages.delete(url);
+    if (reply !== "down" && reply !== "busy") outages.delete(url);
     else if (!signal?.aborted)
-      outages.set(url, { until: performance.now() + validators.options.patienceMs, isProbed: false });
+      outages.set(url, { until: performance.now() + validators.options.patienceMs, isProbed: false, reply });
     return reply;
   };
-  const isStillDown = (url: string) => {
+  const knownOutage = (url: string) => {
     const outage = outages.get(url);
-    if (!outage || outage.until <= performance.now()) return false;
+    if (!outage || outage.until <= performance.now()) return undefined;
     if (!outage.isProbed) {
-      outages.set(url, { until: Infinity, isProbed: true });
+      outages.set(url, { ...outage, until: Infinity, isProbed: true });
       void ask(url);
     }
-    return true;
+    return outage.reply;
   };
   const count = { aye: 1, no: 0, abstention: 0, busy: 0, down: 0 };
   let open = others.length;
   const isWon = () => count.aye > count.no + count.busy + open;
   const hear = async (url: string) => {
-    const reply = isStillDown(url) ? "down" : await ask(url, call.signal);
+    const reply = knownOutage(url) ?? (await ask(url, call.signal));
     count[reply]++;
     open--;
     if (isWon()) call.abort();
   };
   await Promise.all(others.map(hear)).finally(() => call.abort());
   source.signal?.throwIfAborted();
-  if (isWon()) return;
-  // Which of them lies is not known, so this is no `Invalid`.
-  if (count.no) throw new Error("another node proves another block at that height: retired keys have leaked");
-  throw new Error("has a block of an earlier committee, which the other nodes are too busy to confirm");
+  if (!isWon() && count.no) throw contradicted();
+  return isWon();
 }

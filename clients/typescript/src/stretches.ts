@@ -1,15 +1,16 @@
 // After a stretch without finality, each block's only proof lists all the rest of the stretch, which may be more than
 // any answer holds. So answers are asked for with a gap in such a proof, and its headers are fetched in pages.
 
-import { sameBlock, type Chain } from "./chain.js";
+import { Ancestry } from "./ancestry.js";
+import { sameBlock, type Chain, type Epoch } from "./chain.js";
 import { items, readObject } from "./codec.js";
-import { sleep } from "./deadline.js";
+import { Deadline, sleep } from "./deadline.js";
 import { ensure, hasCode } from "./errors.js";
 import type { Validators } from "./failover.js";
 import { Header, type FinalityProof } from "./formats.js";
 import type { Api } from "./http.js";
 import type { Epochs } from "./learning.js";
-import { hearObjections, type Outages } from "./objections.js";
+import { contradicted, hearObjections, type Outages } from "./objections.js";
 import { inTurns } from "./steps.js";
 import { checkAncestors, checkProof, claimedFinal, outline } from "./verify.js";
 
@@ -42,6 +43,8 @@ async function pageFrom(api: Api, height: number): Promise<unknown> {
 export class Stretches {
   /** The last proof that had to be fetched. It proves every later block of its stretch too. */
   #kept?: FinalityProof;
+  /** By the first height of a committee. */
+  readonly #ancestries = new Map<number, Ancestry>();
 
   constructor(
     readonly chain: Chain,
@@ -67,9 +70,8 @@ export class Stretches {
   async crossCheck(source: Api, proof: unknown, outages: Outages = new Map()): Promise<void> {
     const { chain, validators } = this;
     const { header, finality } = outline(proof);
-    const isLatest =
-      chain.epochAt(claimedFinal(finality).block.slot).committee.id === chain.epochs.at(-1)!.committee.id;
-    if (isLatest || validators.count === 1) return;
+    const signers = chain.epochAt(claimedFinal(finality).block.slot).committee.id;
+    if (signers === chain.epochs.at(-1)!.committee.id || validators.count === 1) return;
     const [id, path] = [chain.blockId(header), `/v1/blocks/${header.height}?transfers=false&${ABRIDGED}`];
     const isSame = (other: FinalityProof) => sameBlock(chain.blockId(other.header), id);
     const vote = async (api: Api) => {
@@ -79,7 +81,33 @@ export class Stretches {
       });
       return isSame(outline(told.proof)) || isSame(await this.#fetch(api, header.height, told.proof));
     };
-    await hearObjections(validators, source, vote, outages);
+    if (await hearObjections(validators, source, vote, outages)) return;
+    // Only busy nodes stand in the way. A long walk outlasts most busy spells.
+    if (signers === this.epochs.present.committee.id) return;
+    const race = new Deadline(Infinity, source.signal);
+    const api = validators.api(source.url, race.signal);
+    const laterVote = async () => {
+      do await sleep(validators.options.patienceMs, race.signal);
+      while (!race.signal.aborted && !(await hearObjections(validators, api, vote, outages)));
+    };
+    await Promise.race([this.#link(api, header), laterVote()]).finally(() => race.abort());
+    source.signal?.throwIfAborted();
+  }
+
+  /** Has `api` show that the first block of the present committee descends from this `header`. */
+  async #link(api: Api, header: Header): Promise<void> {
+    const [{ chain }, { present }] = [this, this.epochs];
+    const isTheirs = (it: Epoch) => it.firstHeight > header.height && it.committee.id === present.committee.id;
+    const top = (chain.epochs.find(isTheirs) ?? present).firstHeight;
+    const walk = async () => {
+      const ancestry = this.#ancestries.get(top) ?? new Ancestry(chain, (await this.#fetch(api, top)).header);
+      this.#ancestries.set(top, ancestry);
+      return ancestry.find(api, header.height);
+    };
+    const ancestor = await walk().catch(() => {
+      throw new Error("has a block of an earlier committee, which the other nodes are too busy to confirm");
+    });
+    if (!sameBlock(ancestor, chain.blockId(header))) throw contradicted();
   }
 
   async #fill(api: Api, proof: unknown): Promise<unknown> {

@@ -4,7 +4,8 @@ import assert from "node:assert/strict";
 import { test, type TestContext } from "node:test";
 import { setTimeout } from "node:timers/promises";
 import { ANY_TRANSFER, Chain, Client, extendChain, readEpochs, verifyReceipt, type Options } from "../src/index.js";
-import { readVectors } from "./harness.js";
+import type { Header, Receipt } from "../src/formats.js";
+import { readVectors, serve } from "./harness.js";
 import { balancer, DATE_MS, dead, frozen, nodeAt, PAID_AT, receipt, shop, transfer, type Node } from "./nodes.js";
 import { fastFinal } from "./secrets.js";
 
@@ -212,4 +213,47 @@ test("a second client of one chain does not move the kept hash back", async (con
   await till.height();
   assert.equal((await office.slot(1e10 + 1))?.status, "final");
   assert.deepEqual(kept, [trustedHash]);
+});
+
+/** Looks `paid` up at a node that has these `headers`, from height 1 on, and at one that is busy. */
+async function besideBusy(context: TestContext, chain: Chain, paid: Receipt, headers: Header[], epoch = 0) {
+  const proof = headers.length ? certified(chain, headers.at(-1)!) : undefined;
+  const source = await serve(context, ({ url }, response) => {
+    const from = Number(new URL(url!, "http://node").searchParams.get("from"));
+    const status = { epoch, epoch_hash: chain.epochs[epoch]!.hash, status: "final", receipt: paid, proof };
+    const lines = from ? headers.slice(from - 1).map((header) => ({ proof: { header } })) : [status];
+    response.setHeader("content-type", "application/x-ndjson").end(lines.map((it) => JSON.stringify(it)).join("\n"));
+  });
+  const end = new AbortController();
+  const onFailure = (url: string, failure: Error) => url === source && end.abort(failure);
+  const client = new Client(chain, [source, await balancer(context, [busy])], { patienceMs: 2_000, onFailure });
+  return client.receipt(id, end.signal);
+}
+
+function certified(chain: Chain, header: Header) {
+  return { header, descendants: [], finality: fastFinal(chain, chain.blockId(header)) };
+}
+
+test("beside a busy node, hashes tell a true receipt of an earlier committee from a forged one", async (context) => {
+  const { chain } = contradicted();
+  const [headers, top] = [[{ ...receipt.block.header, height: 1, slot: 1 }], chain.epochs[1]!.firstHeight];
+  for (let height = 2; height <= top; height++) {
+    const parent = chain.blockId(headers.at(-1)!);
+    headers.push({ ...headers[0]!, height, slot: height < top ? height : 1e10 + 1, parent });
+  }
+  const paid = { ...receipt, block: certified(chain, headers[PAID_AT - 1]!) };
+  const [found] = await Promise.all([
+    besideBusy(context, chain, paid, headers),
+    assert.rejects(besideBusy(context, chain, receipt, headers), /retired keys/),
+  ]);
+  assert.deepEqual(found, paid);
+});
+
+test("a busy node withholds no receipt of a committee that cannot have retired yet", async (context) => {
+  context.mock.method(Date, "now", () => proofs[0].block.reconfiguration.header.time.unix_ms + 60_000);
+  const [found] = await Promise.all([
+    besideBusy(context, contradicted().chain, receipt, []),
+    assert.rejects(besideBusy(context, contradicted().chain, receipt, [], 1), /too busy/),
+  ]);
+  assert.deepEqual(found, receipt);
 });

@@ -9,9 +9,10 @@ use futures_util::StreamExt;
 use futures_util::stream::FuturesUnordered;
 use parking_lot::Mutex;
 use tidewater_api::Code;
-use tidewater_chain::{FinalityProof, Header, Height};
+use tidewater_chain::{Epoch, FinalityProof, Header, Height};
 use tokio::time::{Instant, sleep, timeout};
 
+use crate::ancestry::Walk;
 use crate::backoff::pause_after;
 use crate::location::Location;
 use crate::{CachingVerifier, Client, Endpoint, Epochs, Fault, Stretches, Timing};
@@ -41,6 +42,8 @@ pub struct Outages(Arc<Mutex<HashMap<Arc<Location>, Outage>>>);
 struct Outage {
     until: Instant,
     is_probed: bool,
+    /// Whether it has said `busy`, and so is there.
+    is_busy: bool,
 }
 
 enum Reply<T> {
@@ -53,15 +56,55 @@ enum Reply<T> {
 }
 
 impl CrossCheck<'_> {
-    /// Unless the latest committee has certified the block, its source and the `others` that have it must outnumber those that
-    /// prove another or are too busy to say.
-    pub async fn run(&self, others: Vec<&Endpoint>, proof: &FinalityProof) -> Result<(), Fault> {
+    /// Unless the latest committee has certified the block, its `source` and the `others` that have it must outnumber those that
+    /// prove another or are too busy to say. If only the busy stand in the way, hashes can settle it.
+    pub async fn run(
+        &self,
+        source: &Endpoint,
+        others: Vec<&Endpoint>,
+        proof: &FinalityProof,
+    ) -> Result<(), Fault> {
         let (chain, certified) = (self.epochs.chain(), proof.descendants.last().unwrap_or(&proof.header));
         if chain.committee(certified.slot).id() == chain.latest_epoch().committee.id() {
             return Ok(());
         }
-        let mut asked =
-            FuturesUnordered::from_iter(others.into_iter().map(|node| self.agrees(node, proof.header)));
+        let mut verdict = self.vote(&others, proof.header).await;
+        if verdict != Err(Fault::Unconfirmed) {
+            return verdict;
+        }
+        let present = self.epochs.outgoing().unwrap_or(chain.latest_epoch());
+        if chain.committee(certified.slot).id() == present.committee.id() {
+            return Ok(());
+        }
+        // A long walk outlasts most busy spells.
+        let later_vote = async {
+            while verdict == Err(Fault::Unconfirmed) {
+                sleep(self.timing.patience).await;
+                verdict = self.vote(&others, proof.header).await;
+            }
+            verdict
+        };
+        tokio::select! {
+            linked = self.link(source, proof.header, present) => linked,
+            verdict = later_vote => verdict,
+        }
+    }
+
+    /// Has `source` show that the first block of the `present` committee descends from this `header`.
+    async fn link(&self, source: &Endpoint, header: Header, present: &Epoch) -> Result<(), Fault> {
+        let (chain, walks) = (self.epochs.chain(), self.stretches.walks_at(source));
+        let is_theirs =
+            |it: &&Epoch| it.first_height > header.height && it.committee.id() == present.committee.id();
+        let top = chain.epochs().find(is_theirs).unwrap_or(present).first_height;
+        let walk =
+            Walk { node: source, verifier: self.verifier, silence: self.timing.request, pages: &walks.pages };
+        let ancestor = walks.ancestry.lock().await.find(walk, header.height, top).await;
+        let is_it = ancestor.map_err(|_| Fault::Unconfirmed)? == header.id(&chain.id());
+        is_it.then_some(()).ok_or(Fault::Contradicted)
+    }
+
+    async fn vote(&self, others: &[&Endpoint], header: Header) -> Result<(), Fault> {
+        let mut asked = FuturesUnordered::from_iter(others.iter().map(|node| self.agrees(node, header)));
         let (mut ayes, mut noes, mut busy) = (1, 0, 0);
         while ayes <= noes + busy + asked.len() {
             match asked.next().await.ok_or(if noes > 0 { Fault::Contradicted } else { Fault::Unconfirmed })? {
@@ -76,8 +119,8 @@ impl CrossCheck<'_> {
 
     /// Whether `node` has this `header`, or else proves another at its height.
     async fn agrees(&self, node: &Endpoint, header: Header) -> Reply<bool> {
-        if self.is_still_down(node, header.height) {
-            return Reply::Down;
+        if let Some(reply) = self.known_outage(node, header.height) {
+            return reply;
         }
         let question = || async {
             let told = proof_at(node, header.height, self.timing).await?;
@@ -87,11 +130,7 @@ impl CrossCheck<'_> {
             Ok(self.whole_proof(node, header.height, told).await?.header == header)
         };
         let reply = keep_asking(self.wait, question).await;
-        let mut outages = self.outages.0.lock();
-        match reply {
-            Reply::Down => drop(outages.insert(node.location.clone(), Outage::seen_now(self.timing))),
-            _ => drop(outages.remove(&node.location)),
-        }
+        self.outages.note(node, &reply, self.timing);
         reply
     }
 
@@ -107,32 +146,31 @@ impl CrossCheck<'_> {
         crate::check_proof(&whole, height, self.verifier).map(|()| whole)
     }
 
-    /// If so, it is asked for the block at `height` in the background.
-    fn is_still_down(&self, node: &Endpoint, height: Height) -> bool {
+    /// If there is one, the node is asked for the block at `height` in the background.
+    fn known_outage(&self, node: &Endpoint, height: Height) -> Option<Reply<bool>> {
         let (mut outages, Self { timing, wait, .. }) = (self.outages.0.lock(), self);
-        let Some(outage) = outages.get_mut(&node.location).filter(|it| it.until > Instant::now()) else {
-            return false;
-        };
+        let outage = outages.get_mut(&node.location).filter(|it| it.until > Instant::now())?;
         if !outage.is_probed {
-            *outage = Outage { until: Instant::now() + *wait + timing.patience, is_probed: true };
+            *outage = Outage { until: Instant::now() + *wait + timing.patience, is_probed: true, ..*outage };
             tokio::spawn(self.outages.clone().probe(node.clone(), height, *timing, *wait));
         }
-        true
+        Some(if outage.is_busy { Reply::Busy } else { Reply::Down })
     }
 }
 
 impl Outages {
     async fn probe(self, node: Endpoint, height: Height, timing: Timing, wait: Duration) {
-        match keep_asking(wait, || proof_at(&node, height, timing)).await {
-            Reply::Down => self.0.lock().insert(node.location.clone(), Outage::seen_now(timing)),
+        self.note(&node, &keep_asking(wait, || proof_at(&node, height, timing)).await, timing);
+    }
+
+    fn note<T>(&self, node: &Endpoint, reply: &Reply<T>, timing: Timing) {
+        let (until, is_busy) = (Instant::now() + timing.patience, matches!(reply, Reply::Busy));
+        match reply {
+            Reply::Busy | Reply::Down => {
+                self.0.lock().insert(node.location.clone(), Outage { until, is_probed: false, is_busy })
+            }
             _ => self.0.lock().remove(&node.location),
         };
-    }
-}
-
-impl Outage {
-    fn seen_now(timing: Timing) -> Self {
-        Self { until: Instant::now() + timing.patience, is_probed: false }
     }
 }
 
@@ -188,6 +226,6 @@ impl Client {
 
     pub(crate) async fn cross_check(&self, source: &Endpoint, proof: &FinalityProof) -> Result<(), Fault> {
         let others = self.roster.in_turn().map(|it| it.1).filter(|node| *node != source).collect();
-        self.checker().run(others, proof).await
+        self.checker().run(source, others, proof).await
     }
 }

@@ -37,6 +37,7 @@
 //! [`Endpoint`] is the layer below: one validator, and no checks. It also opens the full-duplex stream for
 //! submitting in bulk, whose answers [`Receipts`] checks.
 
+mod ancestry;
 mod backoff;
 mod balances;
 mod batch;

@@ -14,6 +14,7 @@ use tidewater_api::{Code, FinalBlock};
 use tidewater_chain::{FinalityProof, Header, Height, ProofError, Verifier};
 use tokio::time::{sleep, timeout};
 
+use crate::ancestry::Ancestry;
 use crate::backoff::RETRY_PAUSE;
 use crate::location::Location;
 use crate::{Endpoint, Fault, Frames, check_proof};
@@ -32,10 +33,11 @@ struct Stretch {
 }
 
 #[derive(Debug, Default)]
-struct Walks {
+pub(crate) struct Walks {
+    pub(crate) ancestry: tokio::sync::Mutex<Ancestry>,
     kept: tokio::sync::Mutex<Stretch>,
     /// How many pages of true headers have come.
-    pages: AtomicU64,
+    pub(crate) pages: AtomicU64,
 }
 
 /// Fetches blocks with their whole proofs, however long those are. The caller must still check them.
@@ -146,7 +148,7 @@ impl Stretches {
         Ok(FinalityProof { header: proof.header, descendants, finality: end.finality })
     }
 
-    fn walks_at(&self, validator: &Endpoint) -> Arc<Walks> {
+    pub(crate) fn walks_at(&self, validator: &Endpoint) -> Arc<Walks> {
         self.0.lock().entry(validator.location.clone()).or_default().clone()
     }
 }

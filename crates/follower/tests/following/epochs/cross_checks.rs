@@ -2,10 +2,13 @@
 
 use std::sync::Arc;
 use std::sync::atomic::{AtomicUsize, Ordering::SeqCst};
-use std::time::Duration;
+use std::time::{Duration, UNIX_EPOCH};
 
-use tidewater_chain::{ProofError, Receipt, Transfer};
-use tidewater_client::{Client, Endpoint, Error, Fault, Timing};
+use tidewater_api::Status;
+use tidewater_chain::testing::{TestChain, entry};
+use tidewater_chain::{Chain, Change, Member, ProofError, Receipt, Transfer};
+use tidewater_client::{Client, Endpoint, Epochs, Error, Fault, Timing};
+use tidewater_follower::{Config, Follower};
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::net::{TcpListener, TcpStream};
 
@@ -127,17 +130,69 @@ async fn a_dead_source_holds_a_follower_of_old_blocks_up_only_once() {
     );
 }
 
-/// A forger beside an honest node that is busy looks the same.
-#[tokio::test]
-#[should_panic(expected = "the busy node withholds it")]
+async fn beside_a_busy_node(stage: &Stage, conduct: Conduct) -> Vec<Endpoint> {
+    vec![stage.world.serve(conduct).await, refusing(stage, 429, Arc::new(usize::MAX.into())).await]
+}
+
+/// The first blocks lie several pages of headers below the change.
+fn long_ago() -> Stage {
+    let stage = founded();
+    (0..520).for_each(|_| stage.world.add(Vec::new()));
+    admit(&stage, 7);
+    stage
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 1)]
 async fn one_busy_node_of_two_does_not_withhold_a_block_of_an_earlier_committee() {
-    let (stage, _, _) = replayed();
-    let busy = refusing(&stage, 429, Arc::new(usize::MAX.into())).await;
-    let client = informed(&stage, vec![stage.world.serve(Conduct::Honest).await, busy], 3_000);
-    let answer = client.proof(1).await;
-    let is_withheld = matches!(&answer, Err(Error::Unanswered(faults)) if faults.iter().any(|it| it.1 == Fault::Unconfirmed));
-    assert!(!is_withheld, "the busy node withholds it");
-    assert!(answer.unwrap().is_some());
+    let mut stage = long_ago();
+    let nodes = beside_a_busy_node(&stage, Conduct::Honest).await;
+    assert_eq!(
+        informed(&stage, nodes.clone(), 1_000).proof(1).await,
+        Ok(stage.world.block(1).map(|it| it.proof))
+    );
+    let config = Config { sources: nodes, ..stage.config(&[]).await };
+    stage.follower = Some(Follower::start(config).unwrap());
+    stage.status_when("it has the chain", |it| it.height == stage.world.height()).await;
+}
+
+#[tokio::test]
+async fn a_forger_beside_a_busy_node_cannot_tie_its_block_to_the_true_chain() {
+    let (stage, fork, _) = replayed();
+    // It can pass every true header on.
+    let nodes = beside_a_busy_node(&stage, Conduct::Honest).await;
+    let mut forged = fork.world.block(fork.world.height()).unwrap().proof;
+    assert_eq!(
+        informed(&stage, nodes.clone(), 3_000).complete(&nodes[0], &mut forged).await,
+        Err(Fault::Contradicted)
+    );
+}
+
+/// What a client makes of the last block, so long after a change was announced. A node may have said that it `has_begun`.
+async fn after_an_announcement(age: Duration, has_begun: bool) -> Result<(), Fault> {
+    let test = TestChain::new(&[1; 5]);
+    let mut genesis = test.chain.genesis().clone();
+    genesis.protocol = 2;
+    let stage = Stage::on(TestChain { chain: Chain::reopen(genesis).unwrap().into(), ..test }, 3);
+    stage.world.announced_ms.store((UNIX_EPOCH.elapsed().unwrap() - age).as_millis() as u64, SeqCst);
+    stage.world.reconfigure(Change::Admit(Member { stake: 1, entry: entry(5) }));
+    let (nodes, epochs) =
+        (beside_a_busy_node(&stage, Conduct::Honest).await, Epochs::new(stage.world.test.chain.clone()));
+    let status = Status { epoch: has_begun.into(), epoch_hash: None, ..nodes[0].status().await.unwrap() };
+    epochs.on_status(&nodes[0], &status).await.unwrap();
+    let timing = Timing { patience: Duration::from_secs(3), ..Timing::of(epochs.chain()) };
+    let client = Client::with_epochs(epochs.into(), nodes.clone()).with_timing(timing);
+    client.complete(&nodes[0], &mut stage.world.block(4).unwrap().proof).await
+}
+
+#[tokio::test]
+async fn a_busy_node_withholds_no_block_of_a_committee_that_cannot_have_retired_yet() {
+    let (now, hour) = (Duration::ZERO, Duration::from_secs(3_600));
+    let verdicts = tokio::join!(
+        after_an_announcement(now, false),
+        after_an_announcement(hour, false),
+        after_an_announcement(now, true)
+    );
+    assert_eq!(verdicts, (Ok(()), Err(Fault::Unconfirmed), Err(Fault::Unconfirmed)));
 }
 
 /// An honest node beside dead ones looks the same.
@@ -164,7 +219,7 @@ async fn a_follower_stores_no_block_of_retired_keys_that_its_other_sources_contr
     });
     stage.follow(&[forger, Conduct::Withholding(0), Conduct::Withholding(0)]).await;
     let is_caught = |fault: &String| fault.contains("contradict");
-    let is_decided = |it: &tidewater_api::Status| it.height > 1 || it.sources[0].fault.iter().any(is_caught);
+    let is_decided = |it: &Status| it.height > 1 || it.sources[0].fault.iter().any(is_caught);
     assert!(stage.status_when("the forged block is judged", is_decided).await.height <= 1);
     stage.follow(&[Conduct::Honest]).await;
     stage.assert_true().await;
