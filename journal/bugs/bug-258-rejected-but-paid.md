@@ -14,4 +14,9 @@
 
 **Other ways, and wrong guesses.** A new field on `rejected` would be ignored by just the programs that pay twice. To hold an unpayable line until it expires would let anyone keep [seats](../seats.md) for 100 s. To break the stream would let one transfer end a follower's stream for all its clients.
 
-**What stays open.** A model that tested the fix, and wrote none of it, ran followers of 0.1.0 and 0.2.0 on an upgraded validator. At an `undecided` they drop their link, and say `busy` to others for about 0.6 s. Nothing was lost. The event could go only to readers that ask for it, but the rest would then need one of the ways above, or no answer at all. `a_stream_has_only_events_that_earlier_releases_know` is expected to fail. So is `a_single_transfer_that_was_taken_is_never_refused`: `POST /v1/transfers` gives 422 for a transfer that became unpayable after it was passed on, and only the `detail` says that it may be paid. Our clients take no refusal for an outcome, and a till needs the code to tell its customer, so a 202 would not do.
+**The fix, tested again.** A model that wrote none of it ran followers of 0.1.0 and 0.2.0 on an upgraded validator. At an `undecided` they dropped their link, and said `busy` to others for about 0.6 s. And `POST /v1/transfers` still gave 422 for a transfer that became unpayable after it was passed on.
+
+Now only a reader that asks for `undecided` gets it. It asks in `Accept`, for a released node refuses a query that it does not know. For other readers we took both ways that we had rejected: an unpayable line waits for its receipt or expiry, in at most 16,384 seats, and in every other case the stream breaks.
+A single transfer gets 503 `unavailable`. A 202 would say that it is still being forwarded. A till learns the reason when it sends the transfer again.
+
+`a_stream_has_only_events_that_earlier_releases_know` and `a_single_transfer_that_was_taken_is_never_refused` were expected failures. The cost: such a reader hears of an unpayable line up to a replay window later.

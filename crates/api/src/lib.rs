@@ -41,6 +41,9 @@ pub use watch::{
 /// The media type of a stream: one JSON value a line.
 pub const NDJSON: &str = "application/x-ndjson";
 
+/// What the reader of a stream of transfers puts in `Accept`, if it knows [`StreamEvent::Undecided`].
+pub const WITH_UNDECIDED: &str = "application/x-ndjson; undecided=true";
+
 /// The media type of blocks in their binary form.
 pub const BINARY: &str = "application/octet-stream";
 

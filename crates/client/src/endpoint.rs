@@ -13,7 +13,8 @@ use hyper::http::request::Builder;
 use serde::de::DeserializeOwned;
 use tidewater_api::{
     Account, BINARY, Barrier, EpochsPage, Event, EvidenceList, FinalBlock, Leaps, NDJSON, Position, Problem,
-    SlotStatus, Statement, Status, StreamEvent, TransferStatus, WatchPage, Watchlist, WatchlistSummary,
+    SlotStatus, Statement, Status, StreamEvent, TransferStatus, WITH_UNDECIDED, WatchPage, Watchlist,
+    WatchlistSummary,
 };
 use tidewater_chain::{
     Address, BalanceProof, EpochNumber, Excerpt, Hash, Height, Slot, SnapshotCertificate, Transfer,
@@ -292,7 +293,8 @@ impl Endpoint {
 
     async fn submit_lines(&self, body: Outgoing) -> Result<(Lines<StreamEvent>, Link), Fault> {
         let request = self.location.request(Method::POST, &self.with_proof("/v1/transfers/stream".into()));
-        let (answers, link) = self.exchange(request.header(CONTENT_TYPE, NDJSON), body).await?;
+        let (answers, link) =
+            self.exchange(request.header(CONTENT_TYPE, NDJSON).header(ACCEPT, WITH_UNDECIDED), body).await?;
         Ok((Lines::new(answers), link))
     }
 

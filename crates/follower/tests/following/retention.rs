@@ -46,6 +46,7 @@ pub(crate) async fn pruned() -> Stage {
 #[tokio::test]
 async fn dropped_blocks_come_back_from_the_one_honest_source_even_for_a_new_index() {
     recall_among_forgers(LONG_WAIT).await;
+    recall_among_forgers(Duration::ZERO).await;
 }
 
 async fn recall_among_forgers(wait: Duration) {
@@ -67,12 +68,6 @@ async fn recall_among_forgers(wait: Duration) {
 #[tokio::test]
 async fn it_calls_nothing_expired_on_the_word_of_a_source() {
     recall_from_no_honest_source(LONG_WAIT).await;
-}
-
-#[tokio::test]
-#[ignore = "timed, so run it on an idle machine"]
-async fn a_verdict_on_a_dropped_transfer_can_come_within_500_ms() {
-    recall_among_forgers(Duration::ZERO).await;
     recall_from_no_honest_source(Duration::ZERO).await;
 }
 
@@ -170,7 +165,7 @@ async fn unpaid_transfers_in_an_old_batch_cost_the_paid_ones_no_receipt() {
 /// The receipts that 8 paid transfers get among 200 unpaid ones, each of which takes a slot to look up.
 async fn receipts_among_many_unpaid() -> usize {
     let mut stage = pruned().await;
-    stage.follow(&[Conduct::Honest, Conduct::Honest]).await;
+    stage.follow(&[Conduct::Searching(Duration::from_millis(200)); 2]).await;
     stage.caught_up().await;
     let mut batch = Vec::from_iter((0..200).map(|number| stage.world.test.transfer(7, 1, 1, number, 5)));
     stage.truth().into_iter().zip(0..8).for_each(|(paid, it)| batch.insert(26 * it, paid));

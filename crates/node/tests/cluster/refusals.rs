@@ -113,7 +113,6 @@ async fn in_a_stall_a_transfer_is_pending() {
 }
 
 #[tokio::test]
-#[should_panic(expected = "a held transfer looks like one that never came")]
 async fn in_a_long_stall_a_look_up_tells_a_held_transfer_from_an_unknown_one() {
     let mut cluster = Cluster::running(2).await;
     cluster.stop(1);
@@ -127,7 +126,8 @@ async fn in_a_long_stall_a_look_up_tells_a_held_transfer_from_an_unknown_one() {
     assert_eq!(of_any_age.json::<TransferStatus>(), TransferStatus::Pending { id });
     let look_up = async |id| cluster.get(0, &format!("/v1/transfers/{id}")).await.0.into_body();
     let (held, unknown) = tokio::join!(look_up(id), look_up(other));
-    assert_ne!(held, unknown, "a held transfer looks like one that never came");
+    let is_held = |body: &[u8]| serde_json::from_slice::<Value>(body).unwrap()["pending_at"].is_u64();
+    assert!(is_held(&held) && !is_held(&unknown), "a held transfer looks like one that never came");
 }
 
 #[tokio::test]

@@ -27,7 +27,7 @@ use self::scheduler::Queue;
 pub(crate) use self::scheduler::{Caller, MAX_BATCH};
 pub(crate) use self::seats::{Seat, Seats};
 pub(crate) use self::settle::receipt;
-pub(crate) use self::waiter::{Answer, Outcome, Placed, Waiter};
+pub(crate) use self::waiter::{Answer, IfUnpayable, Outcome, Placed, Waiter};
 use crate::progress::Notices;
 use crate::service::Service;
 

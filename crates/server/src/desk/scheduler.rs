@@ -186,6 +186,7 @@ mod tests {
                 client: self.answers.0.clone(),
                 seat: Seats::default().try_take(&self.caller.reputation).unwrap(),
                 is_taken: false,
+                if_unpayable: crate::desk::IfUnpayable::IsTold,
             };
             scheduler.join(&self.caller, (0..count as u64).map(waiter).collect()).now_or_never().is_some()
         }

@@ -5,7 +5,7 @@ use std::time::{Duration, Instant};
 
 use tidewater_api::Code;
 use tidewater_chain::{Block, FinalityProof, Hash, Receipt, Signature, Transfer, TransferId};
-use tokio::sync::mpsc;
+use tokio::sync::{OwnedSemaphorePermit, Semaphore, mpsc};
 
 use super::Seat;
 use crate::asker::Asker;
@@ -23,6 +23,14 @@ pub(crate) struct Waiter {
     pub(crate) seat: Seat,
     /// Whether the machine has admitted it. From then on it may be paid, whatever happens here.
     pub(crate) is_taken: bool,
+    pub(crate) if_unpayable: IfUnpayable,
+}
+
+/// What becomes of a client whose transfer turns out to be unpayable after it was taken.
+pub(crate) enum IfUnpayable {
+    IsTold,
+    /// It knows no word for that, so it waits for a receipt or the expiry. Such a wait takes a permit.
+    Waits(Option<OwnedSemaphorePermit>),
 }
 
 pub(crate) struct Answer {
@@ -134,6 +142,13 @@ impl Waiter {
             outcome,
             seat: Some(self.seat.answered()),
         });
+    }
+
+    /// Whether it waits on, now that its transfer is unpayable.
+    pub(super) fn stays(&mut self, permits: &Arc<Semaphore>) -> bool {
+        let IfUnpayable::Waits(permit) = &mut self.if_unpayable else { return false };
+        *permit = permit.take().or_else(|| permits.clone().try_acquire_owned().ok());
+        permit.as_ref().inspect(|_| self.seat.reputation.lower()).is_some()
     }
 
     /// The machine has taken the transfer. A copy of one that waits already costs its sender nothing, and so is held against it.

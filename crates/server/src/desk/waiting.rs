@@ -10,6 +10,7 @@ use tidewater_api::Code;
 use tidewater_chain::{Block, Height, SharedProof, TransferId};
 use tidewater_ledger::Rejection;
 use tidewater_validator::Admission;
+use tokio::sync::Semaphore;
 use tokio::time::{MissedTickBehavior, interval};
 
 use super::settle::settle;
@@ -23,15 +24,21 @@ const SWEEP_INTERVAL: Duration = Duration::from_secs(1);
 /// For a while after a transfer was called busy, the rest queue for blocks anyway, and the processor is what is scarce.
 const BUSY_FOR: Duration = Duration::from_millis(500);
 
+/// So many seats may be kept by transfers that are unpayable. They cost their senders nothing.
+const MOST_UNPAYABLE: usize = 16_384;
+
 struct Waiting {
     node: Arc<Service>,
     pending: HashMap<TransferId, SmallVec<[Waiter; 1]>>,
     /// The last block that was searched for them.
     height: Height,
+    unpayable: Arc<Semaphore>,
 }
 
 pub(super) async fn serve(intake: Arc<Intake>, mut notices: Notices) {
-    let mut waiting = Waiting { node: intake.node.clone(), pending: HashMap::default(), height: 0 };
+    let unpayable = Semaphore::new(MOST_UNPAYABLE).into();
+    let mut waiting =
+        Waiting { node: intake.node.clone(), pending: HashMap::default(), height: 0, unpayable };
     let mut sweeps = interval(SWEEP_INTERVAL);
     sweeps.set_missed_tick_behavior(MissedTickBehavior::Delay);
     loop {
@@ -110,8 +117,18 @@ impl Waiting {
     /// Without an answer they would keep their seats until they expire.
     fn dismiss(&mut self, verdicts: Vec<(TransferId, Admission)>) {
         for (id, verdict) in verdicts {
-            let waiters = self.pending.remove(&id).unwrap_or_default();
-            self.judge(waiters.into_iter().map(|waiter| (waiter, verdict)));
+            let is_unpayable = matches!(
+                verdict,
+                Admission::InsufficientFunds | Admission::BelowLeastBalance | Admission::Declined(_)
+            );
+            let mut leaving = Vec::new();
+            for mut waiter in self.pending.remove(&id).unwrap_or_default() {
+                match is_unpayable && waiter.stays(&self.unpayable) {
+                    true => self.pending.entry(id).or_default().push(waiter),
+                    false => leaving.push((waiter, verdict)),
+                }
+            }
+            self.judge(leaving);
         }
     }
 

@@ -35,7 +35,6 @@ mod upload;
 mod watch;
 mod watchlists;
 
-use std::convert::Infallible;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -237,7 +236,15 @@ fn json(text: &Bytes) -> Response {
 
 /// A response that sends `chunks` as they come.
 fn streaming(media_type: &'static str, chunks: impl Stream<Item = Bytes> + Send + 'static) -> Response {
-    let body = Body::from_stream(chunks.map(Ok::<_, Infallible>));
+    breakable(media_type, chunks.map(Ok))
+}
+
+/// An error cuts the connection.
+fn breakable(
+    media_type: &'static str,
+    chunks: impl Stream<Item = std::io::Result<Bytes>> + Send + 'static,
+) -> Response {
+    let body = Body::from_stream(chunks);
     // The last header keeps nginx from holding receipts back.
     ([(CONTENT_TYPE, media_type)], [("x-accel-buffering", "no")], body).into_response()
 }

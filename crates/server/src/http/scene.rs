@@ -130,6 +130,16 @@ impl Scene {
 
     /// A request with a body is a POST.
     pub(super) async fn ask(&self, asker: Asker, path: &str, body: Option<Bytes>) -> Response {
+        let request = if body.is_some() { Request::post(path) } else { Request::get(path) };
+        self.send(asker, request, body).await
+    }
+
+    pub(super) async fn send(
+        &self,
+        asker: Asker,
+        request: axum::http::request::Builder,
+        body: Option<Bytes>,
+    ) -> Response {
         // The vigil keeps real time, and would take a slow machine for one that was suspended.
         let vigil = &self.backend.progress.vigil;
         vigil.woke_at(uptime()).into_iter().for_each(|at| vigil.on_current(at));
@@ -139,7 +149,6 @@ impl Scene {
                 work.await;
             }
         }));
-        let request = if body.is_some() { Request::post(path) } else { Request::get(path) };
         let request = request.extension(Arc::<Caller>::default()).extension(Alongside(alongside));
         let request = request.body(body.map_or(Body::empty(), Body::from)).unwrap();
         asker.scope(TowerToHyperService::new(self.router.clone()).call(request)).await.unwrap()

@@ -1,12 +1,14 @@
 //! Submitting many transfers on one connection, with the answers flowing back as they happen.
 
-use std::mem;
 use std::sync::Arc;
 use std::time::Instant;
+use std::{io, mem};
 
 use axum::Extension;
 use axum::body::{Body, Bytes};
 use axum::extract::{Query, State};
+use axum::http::HeaderMap;
+use axum::http::header::ACCEPT;
 use axum::response::Response;
 use futures_util::StreamExt;
 use futures_util::stream::{iter, unfold};
@@ -18,9 +20,9 @@ use tokio::time::{Interval, MissedTickBehavior, interval_at};
 
 use super::lines::{Line, Lines};
 use super::server::Alongside;
-use super::{Api, Shared, streaming};
+use super::{Api, Shared, breakable};
 use crate::asker::Asker;
-use crate::desk::{Answer, Caller, MAX_BATCH, Outcome, Placed, Seat, Waiter};
+use crate::desk::{Answer, Caller, IfUnpayable, MAX_BATCH, Outcome, Placed, Seat, Waiter};
 use crate::gate::Pass;
 
 /// Small enough that the client checks one chunk while the next is written.
@@ -33,7 +35,10 @@ const HEADER_BYTES: usize = 450;
 /// Submit many transfers, and stream their receipts.
 ///
 /// Send one transfer a line, and read the answers while you send. Every line that is not blank gets one `final`,
-/// `expired`, `rejected` or `undecided`. The answer ends when the input has ended and all of it is answered.
+/// `expired` or `rejected`. The answer ends when the input has ended and all of it is answered.
+///
+/// If the node cannot see a line through that it has taken, it breaks the answer off. With
+/// `Accept: application/x-ndjson; undecided=true` it says `undecided` of that line, and of one that has become unpayable.
 #[utoipa::path(post, path = "/v1/transfers/stream", tag = "transfers", params(ProofQuery),
     request_body(content = Transfer, content_type = NDJSON),
     responses((status = 200, description = "One event a line", body = StreamEvent, content_type = NDJSON)))]
@@ -42,13 +47,17 @@ pub(super) async fn submit_many(
     Extension(caller): Extension<Arc<Caller>>,
     Extension(alongside): Extension<Alongside>,
     Query(form): Query<ProofQuery>,
+    headers: HeaderMap,
     body: Body,
 ) -> Response {
+    let accepted = headers.get_all(ACCEPT).into_iter().filter_map(|it| it.to_str().ok());
+    let knows_undecided =
+        accepted.flat_map(|it| it.split([',', ';'])).any(|it| it.trim() == "undecided=true");
     // It tells the client how current the verdicts are, so it comes first.
     let mut opening = Vec::new();
     write_line(&StreamEvent::Heartbeat { height: api.node.height() }, &mut opening);
     let (client, answers) = mpsc::unbounded_channel();
-    let input = Input { api: api.clone(), caller, client };
+    let input = Input { api: api.clone(), caller, client, knows_undecided };
     // Apart from the answer, it keeps reading while a client that is still sending reads nothing.
     alongside.run(async move {
         tokio::select! {
@@ -61,9 +70,9 @@ pub(super) async fn submit_many(
 
     let mut heartbeat = interval_at((Instant::now() + HEARTBEAT_INTERVAL).into(), HEARTBEAT_INTERVAL);
     heartbeat.set_missed_tick_behavior(MissedTickBehavior::Delay);
-    let output = Output { api, answers, heartbeat, form, proven: None };
+    let output = Output { api, answers, heartbeat, form, proven: None, knows_undecided, is_broken: false };
     let chunks = unfold(output, async |mut output| Some((output.next_chunk().await?, output)));
-    streaming(NDJSON, iter([opening.into()]).chain(chunks))
+    breakable(NDJSON, iter([Ok(opening.into())]).chain(chunks))
 }
 
 /// Transfers with their lines and seats. Their ids are hashed together.
@@ -73,6 +82,7 @@ struct Input {
     api: Arc<Api>,
     caller: Arc<Caller>,
     client: mpsc::UnboundedSender<Answer>,
+    knows_undecided: bool,
 }
 
 impl Input {
@@ -123,6 +133,7 @@ impl Input {
             client: self.client.clone(),
             seat,
             is_taken: false,
+            if_unpayable: if self.knows_undecided { IfUnpayable::IsTold } else { IfUnpayable::Waits(None) },
         });
         self.api.desk.submit(&self.caller, waiters.collect()).await;
     }
@@ -149,11 +160,19 @@ struct Output {
     form: ProofQuery,
     /// The block whose proof was sent last.
     proven: Option<Height>,
+    knows_undecided: bool,
+    /// Whether a line has no true answer that this reader knows. A break makes it send that line again.
+    is_broken: bool,
 }
 
 impl Output {
     /// `None` once the input and every waiter are gone.
-    async fn next_chunk(&mut self) -> Option<Bytes> {
+    async fn next_chunk(&mut self) -> Option<io::Result<Bytes>> {
+        if self.is_broken {
+            // The answers before it get their chance to leave.
+            yield_now().await;
+            return Some(Err(io::ErrorKind::ConnectionAborted.into()));
+        }
         let mut chunk = Chunk::default();
         tokio::select! {
             biased;
@@ -162,7 +181,7 @@ impl Output {
             }
             first = self.answers.recv() => self.write_answers(first?, &mut chunk),
         }
-        Some(Bytes::from_owner(chunk))
+        Some(Ok(Bytes::from_owner(chunk)))
     }
 
     fn write_answers(&mut self, first: Answer, chunk: &mut Chunk) {
@@ -211,6 +230,7 @@ impl Output {
                 let retry_after_ms = retry_after.map(|wait| wait.as_millis() as u64);
                 StreamEvent::Rejected(Rejection { line: line.unwrap_or_default(), id, code, retry_after_ms })
             }
+            (Outcome::Undecided(_), _) if !self.knows_undecided => return self.is_broken = true,
             (Outcome::Undecided(code), id) => StreamEvent::Undecided(Rejection {
                 line: line.unwrap_or_default(),
                 id,

@@ -3,7 +3,9 @@
 use std::sync::atomic::Ordering::SeqCst;
 use std::time::UNIX_EPOCH;
 
+use futures_util::FutureExt;
 use serde_json::Value;
+use tidewater_api::WITH_UNDECIDED;
 use tidewater_chain::{Block, BlockTime, FinalityProof, Header};
 use tidewater_validator::Admission;
 use tokio::time::{sleep, timeout};
@@ -18,12 +20,17 @@ async fn whole(response: Response) -> Bytes {
     timeout(Duration::from_secs(60), body).await.expect("the answer ends").unwrap()
 }
 
-/// The types of the answers to a line that is taken, and then dropped.
-async fn answers_when_dropped(scene: &Scene, verdict: Admission) -> Vec<Value> {
-    let line = to_json(&scene.test.transfer(0, 1, 1, 0, 250));
-    let stream = scene.ask(Asker::default(), "/v1/transfers/stream", Some(line)).await;
+/// The stream of a line that is taken, and then dropped. It expires at height 1.
+async fn dropped(scene: &Scene, verdict: Admission, accept: &str) -> Response {
+    let line = to_json(&scene.test.transfer(0, 1, 1, 0, 1));
+    let request = axum::http::Request::post("/v1/transfers/stream").header("accept", accept);
+    let stream = scene.send(Asker::default(), request, Some(line)).await;
     sleep(Duration::from_secs(1)).await;
     scene.backend.progress.notify(Notice::DroppedAll(verdict)).unwrap();
+    stream
+}
+
+async fn types_in(stream: Response) -> Vec<Value> {
     let lines = whole(stream).await;
     let events = serde_json::Deserializer::from_slice(&lines).into_iter::<Value>();
     let types = events.map(|it| it.unwrap()["type"].take()).filter(|it| it != "heartbeat");
@@ -34,7 +41,11 @@ async fn answers_when_dropped(scene: &Scene, verdict: Admission) -> Vec<Value> {
 async fn a_line_that_was_taken_is_never_called_rejected() {
     let scene = Scene::new().await;
     for verdict in [Admission::Banned, Admission::CatchingUp, Admission::InsufficientFunds] {
-        assert_eq!(answers_when_dropped(&scene, verdict).await, ["undecided"], "{verdict:?}");
+        assert_eq!(
+            types_in(dropped(&scene, verdict, WITH_UNDECIDED).await).await,
+            ["undecided"],
+            "{verdict:?}"
+        );
     }
 }
 
@@ -88,12 +99,8 @@ async fn a_node_that_is_one_change_behind_does_not_name_the_old_committee() {
 #[tokio::test(start_paused = true)]
 async fn a_recent_barrier_vouches_for_a_plain_balance_and_a_block_that_is_dated_now_does_not() {
     let scene = Scene::new().await;
-    let (chain_id, now) = (scene.test.chain.id(), UNIX_EPOCH.elapsed().unwrap().as_millis() as u64);
-    let time = BlockTime { leader_ms: now, ..Header::GENESIS.time };
-    let block = Block::seal_at(&chain_id, 1, &Header::GENESIS, time, 1, Default::default());
-    let finality = scene.test.finality(block.id());
-    let proof = Arc::new(FinalityProof { header: *block.header(), descendants: Vec::new(), finality });
-    scene.backend.progress.announce(block.into(), proof.into(), |_| None).unwrap();
+    let now = UNIX_EPOCH.elapsed().unwrap().as_millis() as u64;
+    announce_first_block(&scene, BlockTime { leader_ms: now, ..Header::GENESIS.time });
 
     let path = format!("/v1/accounts/{}", scene.test.allocations[0].address);
     let status = async || scene.ask(Asker::default(), &path, None).await.status();
@@ -117,32 +124,36 @@ async fn a_snapshot_that_is_being_fetched_outlasts_its_time_on_the_shelf_but_not
     }
 }
 
-mod known_issues {
-    use futures_util::FutureExt;
-
-    use super::*;
-
-    #[tokio::test(start_paused = true)]
-    #[should_panic(expected = "it has the status of a refusal")]
-    async fn a_single_transfer_that_was_taken_is_never_refused() {
-        let scene = Scene::new().await;
-        let transfer = to_json(&scene.test.transfer(0, 1, 1, 0, 250));
-        // Its wait ends by the real clock, which this scene is far ahead of. So it is not polled again until it has both answers.
-        let mut answer = Box::pin(scene.ask(Asker::default(), "/v1/transfers", Some(transfer)));
-        while scene.backend.admitted.load(SeqCst) == 0 {
-            assert!(answer.as_mut().now_or_never().is_none());
-            sleep(Duration::from_millis(100)).await;
-        }
-        scene.backend.progress.notify(Notice::DroppedAll(Admission::InsufficientFunds)).unwrap();
+#[tokio::test(start_paused = true)]
+async fn a_single_transfer_that_was_taken_is_never_refused() {
+    let scene = Scene::new().await;
+    let transfer = to_json(&scene.test.transfer(0, 1, 1, 0, 250));
+    // Its wait ends by the real clock, which this scene is far ahead of. So it is not polled again until it has both answers.
+    let mut answer = Box::pin(scene.ask(Asker::default(), "/v1/transfers", Some(transfer)));
+    while scene.backend.admitted.load(SeqCst) == 0 {
+        assert!(answer.as_mut().now_or_never().is_none());
         sleep(Duration::from_millis(100)).await;
-        assert!(answer.await.status() != 422, "it has the status of a refusal");
     }
+    scene.backend.progress.notify(Notice::DroppedAll(Admission::InsufficientFunds)).unwrap();
+    sleep(Duration::from_millis(100)).await;
+    assert_eq!(answer.await.status(), 503);
+}
 
-    /// Followers and clients of 0.2.0 take any other event for a fault, and open another stream.
-    #[tokio::test(start_paused = true)]
-    #[should_panic(expected = "an earlier release cannot read")]
-    async fn a_stream_has_only_events_that_earlier_releases_know() {
-        let types = answers_when_dropped(&*Scene::new().await, Admission::InsufficientFunds).await;
-        assert!(types.iter().all(|it| it != "undecided"), "an earlier release cannot read {types:?}");
-    }
+/// Followers and clients of 0.2.0 take any other event for a fault, and open another stream.
+#[tokio::test(start_paused = true)]
+async fn a_stream_has_only_events_that_earlier_releases_know() {
+    let scene = Scene::new().await;
+    let stream = dropped(&scene, Admission::Banned, "*/*").await.into_body();
+    assert!(timeout(Duration::from_secs(60), to_bytes(stream, usize::MAX)).await.unwrap().is_err());
+
+    let stream = dropped(&scene, Admission::InsufficientFunds, "*/*").await;
+    announce_first_block(&scene, Header::GENESIS.time);
+    assert_eq!(types_in(stream).await, ["expired"]);
+}
+
+fn announce_first_block(scene: &Scene, time: BlockTime) {
+    let block = Block::seal_at(&scene.test.chain.id(), 1, &Header::GENESIS, time, 1, Default::default());
+    let finality = scene.test.finality(block.id());
+    let proof = Arc::new(FinalityProof { header: *block.header(), descendants: Vec::new(), finality });
+    scene.backend.progress.announce(block.into(), proof.into(), |_| None).unwrap();
 }

@@ -18,13 +18,15 @@ use tokio::time::{timeout, timeout_at};
 use super::failure::Reply;
 use super::{Api, Shared};
 use crate::asker::Asker;
-use crate::backend::explain;
-use crate::desk::{self, Caller, Outcome, Waiter};
+use crate::backend::{RETRY_AFTER, explain};
+use crate::desk::{self, Caller, IfUnpayable, Outcome, Waiter};
 
 /// How long the client may take over its body, and the validator over its first answer.
 const PATIENCE: Duration = Duration::from_secs(10);
 /// The validator has this long for that answer, however short the client's wait.
 const LEAST_PATIENCE: Duration = Duration::from_millis(500);
+/// A follower may have to ask a second source, which it does only after a slot of silence.
+const LEAST_FOLLOWER_PATIENCE: Duration = Duration::from_millis(900);
 
 /// Submit a transfer, and wait for its receipt.
 ///
@@ -62,7 +64,11 @@ pub(super) async fn submit(
         }
         Outcome::Expired => Err(Code::Expired.into()),
         Outcome::Undecided(code) => {
-            Err(explain(code, "the transfer was passed on, and may take effect all the same").into())
+            let detail = format!(
+                "the transfer was passed on and may take effect, despite `{code}`; send the same one again"
+            );
+            let code = if code.is_transient() { code } else { Code::Unavailable };
+            Err(Problem::new(code, detail).retry_after(RETRY_AFTER).into())
         }
         Outcome::Rejected { code, retry_after: None } => Err(code.into()),
         Outcome::Rejected { code, retry_after: Some(wait) } => {
@@ -85,7 +91,8 @@ async fn wait(
     patience: Duration,
 ) -> Option<Outcome> {
     let (arrived, (client, mut answers)) = (Instant::now(), mpsc::unbounded_channel());
-    let verdict = timeout(patience.clamp(LEAST_PATIENCE, PATIENCE), async {
+    let least = if api.node.backend.is_follower() { LEAST_FOLLOWER_PATIENCE } else { LEAST_PATIENCE };
+    let verdict = timeout(patience.clamp(least, PATIENCE), async {
         let waiter = Waiter {
             id,
             transfer: transfer.into(),
@@ -95,6 +102,7 @@ async fn wait(
             client,
             seat: api.desk.seat(caller).await,
             is_taken: false,
+            if_unpayable: IfUnpayable::IsTold,
         };
         api.desk.submit(caller, vec![waiter]).await;
         answers.recv().await
@@ -124,11 +132,13 @@ pub(super) async fn look_up(
 ) -> Reply<Json<TransferStatus>> {
     // Once its last height is final, no later block can change the answer.
     let is_doubtful = api.node.needs_barrier(since) && query.expires.is_none_or(|it| it > api.node.height());
+    let height = api.node.height();
     let found = find(&api, id, query, form).await?;
     if !is_doubtful || matches!(*found, TransferStatus::Final { .. }) {
         return Ok(found);
     }
-    api.node.barrier(BarrierQuery::default()).await?;
+    let pending_at = matches!(*found, TransferStatus::Pending { .. }).then_some(height);
+    api.node.barrier(BarrierQuery::default()).await.map_err(|problem| Problem { pending_at, ..problem })?;
     find(&api, id, query, form).await
 }
 

@@ -38,7 +38,10 @@ pub(super) fn flood(plan: Arc<Plan>, chain_id: Hash, end_us: Micros, record: &mu
                 record.append_flood(&transfers)?;
                 let mut body = Vec::new();
                 transfers.iter().for_each(|transfer| tidewater_api::write_line(transfer, &mut body));
-                let request = api.post(validator, "/v1/transfers/stream").body(body);
+                let request = api
+                    .post(validator, "/v1/transfers/stream")
+                    .header("accept", tidewater_api::WITH_UNDECIDED)
+                    .body(body);
                 // It stays to hear the answers, and so keeps its room at the validator's desk.
                 tokio::spawn(async move { request.send().await?.bytes().await.map(drop) });
             }

@@ -109,7 +109,10 @@ impl Shop {
         let delay_ms = if far { plan.scenario.profile.one_way_ms(self.region, there) } else { 0.0 };
         let delay = Duration::from_secs_f64(delay_ms / 1000.0);
         let ((lines, outgoing), (chunks, incoming)) = (unbounded_channel(), unbounded_channel());
-        let request = context.api.post(validator, "/v1/transfers/stream");
+        let request = context
+            .api
+            .post(validator, "/v1/transfers/stream")
+            .header("accept", tidewater_api::WITH_UNDECIDED);
         let pump = runtimes.network.spawn(pump(request, outgoing, chunks, delay));
         let (pump_handle, failure) = (pump.abort_handle(), Arc::<Mutex<_>>::default());
         let (context, merchant, failed) = (context.clone(), self.merchant.clone(), failure.clone());
