@@ -4,7 +4,7 @@
 
 **The cause.** The least wait for a verdict had been cut from 900 to 500 ms for the sake of validators, and a second source was asked only after 400 ms, even if the first had failed. The look-up threw away what it had found when its barrier failed.
 
-**The fix.** The next source is asked as soon as one fails, and a follower has 900 ms again. The look-up's error has `pending_at` if the node holds the transfer.
+**The fix.** The next source is asked as soon as one fails, and a follower has 900 ms again. The look-up's error has `"pending":true` if the node holds the transfer.
 
 **What else was tried or weighed.** A plain `pending` in a stall would break the promise that a look-up is at most six slots old: the node may be the one that is cut off.
 

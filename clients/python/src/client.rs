@@ -66,6 +66,10 @@ impl Connection {
         })
     }
 
+    fn validity_seconds(&self) -> f64 {
+        self.0.chain().slot_time().as_secs_f64() * self.0.validity() as f64
+    }
+
     fn batch(&self, in_flight: u32) -> Batch {
         Batch::new(self.0.clone(), in_flight)
     }

@@ -5,8 +5,9 @@ import json
 import threading
 import unittest
 from http.server import BaseHTTPRequestHandler, ThreadingHTTPServer
+from unittest import mock
 
-from tidewater import Chain, Client, Key, Payment
+from tidewater import Chain, Client, Key, Order, Payment
 
 from scratch_devnet import PROJECT
 
@@ -32,8 +33,8 @@ class Batches(unittest.IsolatedAsyncioTestCase):
         self.node.sent, self.node.changed = set(), threading.Condition()
         threading.Thread(target=self.node.serve_forever).start()
         self.addCleanup(self.node.shutdown)
-        genesis = json.loads((PROJECT / "docs/vectors.json").read_text())["genesis"]
-        self.client = Client(Chain(json.dumps(genesis)), f"http://127.0.0.1:{self.node.server_port}")
+        self.genesis = json.loads((PROJECT / "docs/vectors.json").read_text())["genesis"]
+        self.client = Client(Chain(json.dumps(self.genesis)), f"http://127.0.0.1:{self.node.server_port}")
         self.key, self.signed = Key(bytes(32)), 0
 
     def sign(self):
@@ -63,3 +64,10 @@ class Batches(unittest.IsolatedAsyncioTestCase):
         self.block_until_all_is_sent()
         self.assertLessEqual(self.signed, 9 * 4096 + 1)
         await outcomes.aclose()
+
+    async def test_an_expiry_is_not_reused_for_most_of_a_short_life(self):
+        self.genesis["parameters"] |= {"slot_ms": 100, "replay_window": 8}
+        client = Client(Chain(json.dumps(self.genesis)), "127.0.0.1:1")
+        with mock.patch.object(client, "expiry", side_effect=[6, 9]):
+            transfers = client.sign_many(self.key, [Order(self.key.address, 1)] * 2)
+            self.assertEqual([await asyncio.sleep(0.3, it.payment.expires) async for it in transfers], [6, 9])

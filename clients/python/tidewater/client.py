@@ -11,7 +11,7 @@ from .errors import Error
 from .keys import Key, Signer
 from .watch import Watch
 
-# For so long `sign_many` goes on with one answer of `expiry`.
+# For so long `sign_many` goes on with one answer of `expiry`, or for an eighth of a transfer's life.
 _EXPIRY_REUSE_SECONDS = 1.0
 
 
@@ -78,8 +78,9 @@ class Client:
     ) -> AsyncGenerator[Transfer, None]:
         """Signs each order when it is asked for, so that none expires while it waits for `submit_many`."""
         expires, asked = None, 0.0
+        reuse_seconds = min(_EXPIRY_REUSE_SECONDS, self._connection.validity_seconds() / 8)
         async for order in batches.each(orders):
-            if expires is None or time.monotonic() - asked > _EXPIRY_REUSE_SECONDS:
+            if expires is None or time.monotonic() - asked > reuse_seconds:
                 expires, asked = await self.expiry(), time.monotonic()
             yield await self.sign(signer, order, expires=expires)
 

@@ -178,9 +178,9 @@ pub struct Problem {
     /// Where the statements of a follower that started from a snapshot begin, if it was asked for earlier ones.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub first_height: Option<u64>,
-    /// If a look-up cannot be shown to be current, and the node holds the transfer: the height as of which it is pending.
-    #[serde(default, skip_serializing_if = "Option::is_none")]
-    pub pending_at: Option<u64>,
+    /// Whether the node holds the transfer, if a look-up cannot be shown to be current.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub pending: bool,
 }
 
 impl Problem {
@@ -196,7 +196,7 @@ impl Problem {
             code,
             retry_after_ms: None,
             first_height: None,
-            pending_at: None,
+            pending: false,
         }
     }
 

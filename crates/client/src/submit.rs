@@ -67,7 +67,7 @@ impl Client {
     }
 
     /// How many blocks a transfer that is signed here lives.
-    pub(crate) fn validity(&self) -> Height {
+    pub fn validity(&self) -> Height {
         let wanted =
             if self.at_till { self.blocks_in(TILL_VALIDITY).max(LEAST_TILL_BLOCKS) } else { VALIDITY_BLOCKS };
         wanted.min(self.longest_validity())

@@ -126,7 +126,7 @@ async fn in_a_long_stall_a_look_up_tells_a_held_transfer_from_an_unknown_one() {
     assert_eq!(of_any_age.json::<TransferStatus>(), TransferStatus::Pending { id });
     let look_up = async |id| cluster.get(0, &format!("/v1/transfers/{id}")).await.0.into_body();
     let (held, unknown) = tokio::join!(look_up(id), look_up(other));
-    let is_held = |body: &[u8]| serde_json::from_slice::<Value>(body).unwrap()["pending_at"].is_u64();
+    let is_held = |body: &[u8]| serde_json::from_slice::<Value>(body).unwrap()["pending"] == true;
     assert!(is_held(&held) && !is_held(&unknown), "a held transfer looks like one that never came");
 }
 

@@ -137,8 +137,13 @@ pub(super) async fn look_up(
     if !is_doubtful || matches!(*found, TransferStatus::Final { .. }) {
         return Ok(found);
     }
-    let pending_at = matches!(*found, TransferStatus::Pending { .. }).then_some(height);
-    api.node.barrier(BarrierQuery::default()).await.map_err(|problem| Problem { pending_at, ..problem })?;
+    api.node.barrier(BarrierQuery::default()).await.map_err(|problem| match *found {
+        TransferStatus::Pending { .. } => {
+            let detail = format!("the transfer is pending here at height {height}, but {}", problem.detail);
+            Problem { pending: true, detail, ..problem }
+        }
+        _ => problem,
+    })?;
     find(&api, id, query, form).await
 }
 
