@@ -11,7 +11,7 @@ use serde_json::json;
 use tidewater_api::Code;
 use tidewater_chain::Height;
 use tidewater_client::{Client, Endpoint, ProvenBlock, within};
-use tidewater_node::{Config, awaited_block, cut_off_blocks, restore_block, wanted_blocks};
+use tidewater_node::{Config, awaited_block, cut_off_blocks, restore_block, restore_epoch, wanted_blocks};
 use tokio::task::spawn_blocking;
 
 use crate::connection::UrlParser;
@@ -66,6 +66,7 @@ impl Restore {
         // One that has not caught up may be waiting for the very block that a dead source cannot give.
         if awaited_block(&data_dir)?.is_some() {
             self.require_a_source(&client).await?;
+            restore_epochs(&client, &data_dir).await?;
         }
         let (rejoined, source_end) = restore_chain(&client, &data_dir, out).await?;
         let with_source_end = |error: anyhow::Error| match &source_end {
@@ -79,13 +80,9 @@ impl Restore {
             next = volume.end() + 1;
             let blocks = next - volume.start();
             spinner.set_message(format!("Restoring blocks from height {}", volume.start()));
-            // Each failure may take many seconds.
-            let most_failures = if self.heights.is_some() { usize::MAX } else { AT_ONCE };
-            let (brought, failure) = restore_blocks(&client, &data_dir, volume, most_failures, out).await?;
+            let (brought, failure) = self.restore_volume(&client, &data_dir, volume, out).await?;
             restored += brought;
             if let Some(failure) = failure {
-                // A source that keeps only the later blocks is worth going on with, but no other.
-                self.require_a_source(&client).await?;
                 missed += blocks - brought;
                 first_failure.get_or_insert(failure);
             }
@@ -102,7 +99,7 @@ impl Restore {
         }
         // No volume has ended around these yet. They are brought all the same, for the log's copies may be damaged.
         if self.heights.is_some() {
-            let (brought, failure) = restore_blocks(&client, &data_dir, next..=last, 1, out).await?;
+            let (brought, failure) = restore_blocks(&client, &data_dir, &mut (next..=last), 1, out).await?;
             (restored, next, first_failure) = (restored + brought, next + brought, failure);
         }
         let (archived, restored) = (restored, restored + (rejoined.end - rejoined.start));
@@ -125,6 +122,29 @@ impl Restore {
         out.show(&words, &json!({ "restored_blocks": restored }))
     }
 
+    /// Gives how many it brought, and the sources' first failure.
+    async fn restore_volume(
+        &self,
+        client: &Client,
+        data_dir: &Path,
+        mut heights: RangeInclusive<Height>,
+        out: Output,
+    ) -> Result<(u64, Option<anyhow::Error>)> {
+        let (mut restored, mut first_failure) = (0, None);
+        loop {
+            // Each failure may take many seconds.
+            let (brought, failure) = restore_blocks(client, data_dir, &mut heights, AT_ONCE, out).await?;
+            // A source that lacks some blocks is worth going on with, but no other.
+            if failure.is_some() {
+                self.require_a_source(client).await?;
+            }
+            (restored, first_failure) = (restored + brought, first_failure.or(failure));
+            if heights.is_empty() || self.heights.is_none() {
+                return Ok((restored, first_failure));
+            }
+        }
+    }
+
     /// Fails unless some source answers, and is of this chain.
     async fn require_a_source(&self, client: &Client) -> Result<()> {
         let mut faults = Vec::new();
@@ -139,15 +159,26 @@ impl Restore {
     }
 }
 
+/// Brings the changes of committee that the validator does not know.
+async fn restore_epochs(client: &Client, data_dir: &Path) -> Result<()> {
+    // If that fails, so does the first block that needs one, and says why.
+    let _ = client.sync_epochs().await;
+    client
+        .chain()
+        .epochs()
+        .filter_map(|it| it.proof.as_deref())
+        .try_for_each(|proof| restore_epoch(data_dir, proof))
+}
+
 /// The heights that have come, and why the sources did not give the next, if the validator awaited it.
 type Brought = (Range<Height>, Option<anyhow::Error>);
 
 /// Brings the blocks that damage has cut off from the validator's chain.
 async fn restore_chain(client: &Client, data_dir: &Path, out: Output) -> Result<Brought> {
     let (mut heights, mut failure) = (0..0, None);
-    if let Some(cut_off) = cut_off_blocks(data_dir)? {
+    if let Some(mut cut_off) = cut_off_blocks(data_dir)? {
         heights = *cut_off.start()..cut_off.end() + 1;
-        (_, failure) = restore_blocks(client, data_dir, cut_off, 1, out).await?;
+        (_, failure) = restore_blocks(client, data_dir, &mut cut_off, 1, out).await?;
     }
     let (awaited, source_end) = restore_awaited(client, data_dir, out).await?;
     heights = if heights.is_empty() { awaited } else { heights.start..heights.end.max(awaited.end) };
@@ -174,7 +205,7 @@ async fn restore_awaited(client: &Client, data_dir: &Path, out: Output) -> Resul
     let mut next = first;
     // One that has got ahead of us has its blocks from peers.
     while awaited_block(data_dir)?.is_some_and(|it| it <= next) {
-        if let (_, Some(failure)) = restore_blocks(client, data_dir, next..=next, 1, out).await? {
+        if let (_, Some(failure)) = restore_blocks(client, data_dir, &mut (next..=next), 1, out).await? {
             return Ok((first..next, Some(failure)));
         }
         next += 1;
@@ -182,24 +213,31 @@ async fn restore_awaited(client: &Client, data_dir: &Path, out: Output) -> Resul
     Ok((first..next, None))
 }
 
-/// Gives up after `most_failures` in a row. Gives how many it brought, and the sources' first failure. An error is the validator's.
+/// Stops after `most_failures` in a row, and leaves the `heights` that it has not tried. Gives how many it brought, and the
+/// sources' first failure.
 async fn restore_blocks(
     client: &Client,
     data_dir: &Path,
-    heights: RangeInclusive<Height>,
+    heights: &mut RangeInclusive<Height>,
     most_failures: usize,
     out: Output,
 ) -> Result<(u64, Option<anyhow::Error>)> {
-    let mut blocks = stream::iter(heights).map(|height| fetch(client, height)).buffered(AT_ONCE);
+    let mut blocks = stream::iter(heights.clone()).map(|height| fetch(client, height)).buffered(AT_ONCE);
     let (mut brought, mut failures, mut first_failure) = (0, 0, None);
     while failures < most_failures
         && let Some(block) = blocks.next().await
     {
+        heights.next();
         match block {
             Ok(block) => {
                 let data_dir = data_dir.to_owned();
                 spawn_blocking(move || hand_over(&data_dir, &block, out)).await??;
                 (brought, failures) = (brought + 1, 0);
+            }
+            Err(failure) if failure.downcast_ref().is_some_and(is_busy) => {
+                return Err(failure.context(
+                    "a source has been busy for half a minute, and no other has the block; run this again",
+                ));
             }
             Err(failure) => {
                 failures += 1;
@@ -210,13 +248,17 @@ async fn restore_blocks(
     Ok((brought, first_failure))
 }
 
+fn is_busy(error: &tidewater_client::Error) -> bool {
+    error.heard(Code::Busy)
+}
+
 async fn fetch(client: &Client, height: Height) -> Result<ProvenBlock> {
     let client = client.clone();
     // A task, so that it does not time out while the validator has no room for an earlier block.
     let answer = tokio::spawn(async move {
         let mut answer = client.block(height).await;
         for _ in 0..BUSY_RETRIES {
-            if !answer.as_ref().is_err_and(|error| error.heard(Code::Busy)) {
+            if !answer.as_ref().is_err_and(is_busy) {
                 break;
             }
             tokio::time::sleep(PAUSE).await;

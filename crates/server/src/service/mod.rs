@@ -138,10 +138,11 @@ impl Service {
         }
     }
 
-    /// Whether it is far behind, and the block at `height` may be among those that it knows to be final elsewhere.
+    /// Whether it is far behind or its disk hangs, and the block at `height` may be among those that it knows to be final elsewhere.
     pub(crate) async fn may_pass_on(&self, height: Height) -> bool {
         let (tip, known) = (self.height(), self.backend.highest_final().await);
-        known > tip + Height::from(NEAR_TIP_SLOTS) && (tip + 1..=known).contains(&height)
+        (self.reading.has_stopped() || known > tip + Height::from(NEAR_TIP_SLOTS))
+            && (tip + 1..=known).contains(&height)
     }
 
     /// To be called before that block is given.

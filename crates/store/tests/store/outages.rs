@@ -515,4 +515,16 @@ mod known_issues {
             assert!(!reads_more, "a start at height {height} reads more");
         }
     }
+
+    /// A known issue. Peers could give it a snapshot instead.
+    #[test]
+    #[should_panic(expected = "the whole log is replayed")]
+    fn a_start_that_has_lost_its_checkpoints_does_not_replay_the_whole_log() {
+        let world = World::new(1000, 1);
+        world.checkpoint_at(1000);
+        let reads_much = || during_outage(&world.path("log"), 10_000..10_001, || drop(world.try_open()));
+        assert!(!reads_much());
+        std::fs::remove_dir_all(world.path("checkpoints")).unwrap();
+        assert!(!reads_much(), "the whole log is replayed");
+    }
 }

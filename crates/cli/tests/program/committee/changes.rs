@@ -204,3 +204,23 @@ fn the_status_names_a_newcomer_that_cannot_be_reached() {
     let status = || String::from_utf8(chain.folder.run(&format!("status {}", chain.api())).stdout).unwrap();
     eventually("its number", || status().contains("cannot reach validator 2 (which is joining"));
 }
+
+#[test]
+fn restore_brings_a_change_that_the_validator_does_not_know_and_the_blocks_after_it() {
+    let mut chain = Chain::founded(&[1, 1], 1, "");
+    let [second, follower] = [1, 2].map(|id| format!("127.0.0.1:{}", chain.port(id)));
+    let _follower =
+        chain.folder.spawn(&format!("follow --api {follower} --sources {second}"), "follower.log");
+    eventually("it follows", || chain.height(2) > Some(0));
+    chain.propose("--stake v0=2", 0..2);
+    let boundary = chain.enact();
+    eventually("it has crossed", || chain.height(2) > Some(boundary + 4));
+    chain.kill(0..2);
+    chain.each(0..1, "rm -r v#/data/*");
+    chain.start(0..1);
+    eventually("it answers", || chain.height(0).is_some());
+
+    // With its peer down it cannot catch up.
+    chain.folder.fails(&Chain::on(0, &format!("restore --from {follower}")), &["once it has caught up"]);
+    assert!(chain.height(0) > Some(boundary));
+}

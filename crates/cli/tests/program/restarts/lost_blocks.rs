@@ -223,3 +223,19 @@ fn restore_does_not_wait_for_room_that_cannot_come_while_a_quarter_is_down() {
     let restore = format!("restore --from 127.0.0.1:{} --heights 1", chain.port(1));
     chain.folder.fails(&Chain::on(0, &restore), &["no room", "Bring the silent validators back"]);
 }
+
+#[test]
+fn restore_gives_up_on_a_source_that_answers_nothing_before_it_has_tried_a_whole_volume() {
+    use std::io::BufRead;
+    let chain = Chain::launched(1);
+    eventually("a volume has ended", || chain.height(0) > Some(64));
+    let source = std::net::TcpListener::bind("127.0.0.1:0").unwrap();
+    let restore = format!("restore --from {} --heights 1-64", source.local_addr().unwrap());
+    let (note, asked) = std::sync::mpsc::channel();
+    std::thread::spawn(move || {
+        let first_line = |client| std::io::BufReader::new(client).lines().next()?.ok();
+        source.incoming().flatten().filter_map(first_line).try_for_each(|line| note.send(line))
+    });
+    chain.folder.fails(&Chain::on(0, &restore), &["no source can be used"]);
+    assert!(!asked.try_iter().any(|line| line.contains("/v1/blocks/32")));
+}
