@@ -12,6 +12,8 @@ Clients and the follower get JSON, from which they cannot work out the hash of a
 
 **The tests.** `a_final_change_of_an_unknown_kind_is_no_forgery` was expected to fail, and passes. Two more are beside it, and `a_change_of_an_unknown_kind_says_to_upgrade_…` is there for Rust, which the program, the follower and Python use, and for TypeScript.
 
+**From its sources.** A model that checked the promises, and wrote none of the code, gave a validator a readable change to protocol 3 through its `sources`. It went on waiting in silence. It now halts there too, but only for the change after the last that it knows. `a_later_protocol_from_a_source_stops_a_validator_…` tests that.
+
 **The cost.** A peer that offers junk as a proposal is no longer banned. It could already do so unpunished by naming a later protocol. A later protocol must keep a change's first two fields, and the form of the block's proof.
 
 **Another way.** A length before the change would be plainer, but 0.2.0 could not read that.

@@ -6,8 +6,10 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use anyhow::Result;
-use tidewater_chain::{Chain, ValidatorId, VoteKey};
-use tidewater_client::Client;
+use futures_util::future::join_all;
+use tidewater_chain::{Chain, EpochError, ProposalError, ValidatorId, VoteKey};
+use tidewater_client::{Client, Endpoint, Error, Fault, Timing, within};
+use tidewater_validator::Halt;
 use tokio::time::sleep;
 
 use crate::Config;
@@ -15,12 +17,12 @@ use crate::Config;
 /// The activation delay is at least twice as long.
 const POLL_SLOTS: u32 = 8;
 
-pub(crate) struct Sources(Client);
+pub(crate) struct Sources(Client, Vec<Endpoint>);
 
 impl Sources {
     pub(crate) fn new(chain: &Arc<Chain>, config: &Config) -> Result<Self> {
         chain.outlive_rivals();
-        Ok(Self(Client::new(chain.clone(), config.endpoints()?)))
+        Ok(Self(Client::new(chain.clone(), config.endpoints()?), config.endpoints()?))
     }
 
     /// Blocks until an epoch has `key`, and gives its index. Tells `report` each new reason to wait.
@@ -47,21 +49,71 @@ impl Sources {
         })
     }
 
-    /// Never returns. Asks again and again for as long as the validator `is_lost`.
-    pub(crate) async fn follow(&self, is_lost: impl AsyncFn() -> bool) {
+    /// Asks again and again for as long as the validator `is_lost`. Returns only if that must stop.
+    pub(crate) async fn follow(&self, is_lost: impl AsyncFn() -> bool) -> Halt {
         let mut reported = String::new();
         loop {
             sleep(self.interval()).await;
             if is_lost().await
                 && let Err(error) = self.0.sync_epochs().await
-                && std::mem::replace(&mut reported, error.to_string()) != reported
             {
-                tracing::warn!(%error, "no source says which epoch is the latest");
+                if let Some(halt) = self.halt_for(&error).await {
+                    return halt;
+                }
+                if std::mem::replace(&mut reported, error.to_string()) != reported {
+                    tracing::warn!(%error, "no source says which epoch is the latest");
+                }
             }
         }
+    }
+
+    /// Only the next change counts. Retired keys can prove a rival of a past one, and must not be able to stop us.
+    async fn halt_for(&self, error: &Error) -> Option<Halt> {
+        let Error::Unanswered(faults) = error else { return None };
+        faults.iter().find(|(_, fault)| matches!(fault, Fault::NewProtocol(_)))?;
+        let (chain, next) = (self.0.chain(), self.0.chain().latest_epoch().number + 1);
+        let pages =
+            join_all(self.1.iter().map(|it| within(Timing::of(chain).request, it.epochs(next)))).await;
+        let proofs = pages.into_iter().filter_map(|page| page.ok()?.proofs.into_iter().next());
+        let mut checked = proofs.filter(|it| it.change.epoch == next).map(|it| chain.check_change(it, chain));
+        checked
+            .any(|it| matches!(it, Err(EpochError::Proposal(ProposalError::NewProtocol(_)))))
+            .then_some(Halt::NewProtocol(next))
     }
 
     fn interval(&self) -> Duration {
         self.0.chain().slot_time() * POLL_SLOTS
     }
+}
+
+#[tokio::test]
+async fn a_later_protocol_from_a_source_stops_a_validator_unless_retired_keys_prove_it() {
+    use axum::routing::get;
+    use tidewater_chain::{Change, PROTOCOL, Parameter};
+
+    let test = tidewater_chain::testing::TestChain::new(&[1]);
+    let set = |version| vec![Change::Set(Parameter::Protocol(version))];
+    let mut approved = test.approve(test.propose(set(PROTOCOL)));
+    approved.proposal.changes = set(PROTOCOL + 1);
+    let page = serde_json::json!({ "proofs": [test.announce(approved, 1, 1)], "more": false }).to_string();
+    let status = serde_json::json!({
+        "chain_id": test.chain.id(), "version": "", "validator": 0, "phase": "voting", "serving": true, "healthy": true,
+        "height": 0, "slot": 0, "finalized_slot": 0, "since_final_ms": 0, "heard_stake": 1, "total_stake": 1, "silent": [],
+        "pending": 0, "name": "", "stall": null, "epoch": 2,
+    });
+    let router = axum::Router::new()
+        .route("/v1/status", get(async move || status.to_string()))
+        .route("/v1/epochs", get(async move || page));
+    let listener = tokio::net::TcpListener::bind("127.0.0.1:0").await.unwrap();
+    let config = Config { sources: vec![listener.local_addr().unwrap().to_string()], ..Config::default() };
+    tokio::spawn(async { axum::serve(listener, router).await });
+
+    let sources = Sources::new(&test.chain, &config).unwrap();
+    let halt = tokio::time::timeout(Duration::from_secs(120), sources.follow(async || true)).await;
+    assert_eq!(halt, Ok(Halt::NewProtocol(1)));
+
+    test.change(set(PROTOCOL));
+    let error = sources.0.sync_epochs().await.unwrap_err();
+    assert!(error.to_string().contains("upgrade this program"), "{error}");
+    assert_eq!(sources.halt_for(&error).await, None);
 }
