@@ -86,6 +86,8 @@ pub(super) struct Disk {
     is_restored: bool,
     /// And that its machine has been down, and its validator has not been back to voting since.
     is_rebooted: bool,
+    /// At the next start only.
+    pub(super) fails_to_read: bool,
     parts: Parts<Arc<Batch>>,
     /// Each block, and its first place in the log.
     blocks: BTreeMap<BlockId, (Arc<Block>, usize)>,
@@ -124,6 +126,7 @@ impl Disk {
             anchor: Anchor::at(&[0], Some(SigningState::default())),
             is_restored: false,
             is_rebooted: false,
+            fails_to_read: false,
             parts,
             blocks,
             base: (Header::GENESIS, 0),
@@ -383,6 +386,11 @@ impl Disk {
             Some((self.log[..self.synced].to_vec(), self.stamps[..self.synced].to_vec(), self.shelf.clone()));
     }
 
+    pub(super) fn restore_shares(&mut self) {
+        self.shelf = self.backup.as_ref().map(|it| it.2.clone()).unwrap_or_default();
+        self.shelf.lose_power();
+    }
+
     pub(super) fn suffer(&mut self, mishap: Mishap, rng: &mut impl Rng) {
         let length = self.log.len();
         let reach = if rng.random() { length } else { length.min(20) };
@@ -468,6 +476,9 @@ impl Disk {
         if finding == Finding::Old && self.fence().is_some() {
             self.push(Entry::Revocation);
             self.sync(self.log.len());
+        }
+        if std::mem::take(&mut self.fails_to_read) {
+            return Recovered { fence: None, ..self.recover() };
         }
         Recovered {
             is_anchored: finding == Finding::Whole,

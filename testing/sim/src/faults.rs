@@ -23,6 +23,12 @@ pub(super) enum Fault {
     BackUp(HostId),
     /// A final block on its disk turns out to be damaged.
     Rot(HostId),
+    /// A bit of one of its shares flips.
+    RotShare(HostId),
+    /// It stops, and gets back the shares of its backup, but keeps its log.
+    OldShares(HostId),
+    /// Its next start cannot read all of its log, and so finds no fence. Later ones can.
+    FailRead(HostId),
     /// Clients hand it this many transfers at once.
     Surge(HostId, usize),
     /// A client hands `host` so many transfers. It spends all its money through another, before `host` can know.

@@ -20,6 +20,10 @@ impl Shelf {
         self.drafts.clear();
     }
 
+    pub(super) fn has_sound(&self, volume: Volume) -> bool {
+        self.files.contains_key(&volume) && !self.spoiled.contains(&volume)
+    }
+
     /// Flips a bit of one file.
     pub(super) fn spoil(&mut self, rng: &mut impl Rng) {
         let sound = self.files.iter_mut().filter(|(volume, _)| !self.spoiled.contains(volume));

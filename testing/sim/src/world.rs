@@ -285,6 +285,16 @@ impl<'a> World<'a> {
                     self.oracle.paths.reach("disk: final block damaged");
                 }
             }
+            Fault::RotShare(host) => self.hosts[host].disk.shelf.spoil(&mut self.rng),
+            Fault::OldShares(host) => {
+                self.crash(host)?;
+                self.hosts[host].disk.restore_shares();
+                self.oracle.paths.reach("disk: shares older than the log");
+            }
+            Fault::FailRead(host) => {
+                self.hosts[host].disk.fails_to_read = true;
+                self.oracle.paths.reach("disk: a read fails at the next start");
+            }
             Fault::Surge(host, count) => self.submit(host, count)?,
             Fault::Pile { host, spent_at, transfers } => {
                 let (all, pile) = clients::overspend(self.cluster, self.oracle.height(), transfers);

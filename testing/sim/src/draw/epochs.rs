@@ -24,6 +24,19 @@ pub(super) fn draw(seed: u64, rng: &mut impl Rng) -> Plan {
         let steps = draw_change(&succession.stakes()[succession.changes.len()], most, rng);
         succession.changes.push(steps);
     }
+    draw_for(seed, succession, rng)
+}
+
+/// Those that stay under a fifth of every committee.
+pub(super) fn small_validators(succession: &Succession) -> Vec<ValidatorId> {
+    let epochs = succession.stakes();
+    let is_small =
+        |&id: &usize| epochs.iter().all(|it| it.get(id).is_none_or(|stake| stake * 5 < it.iter().sum()));
+    (0..epochs[epochs.len() - 1].len()).filter(is_small).map(|id| id as ValidatorId).collect()
+}
+
+/// The roles and faults for the changes of a calm `succession`.
+pub(super) fn draw_for(seed: u64, mut succession: Succession, rng: &mut impl Rng) -> Plan {
     succession.stifled = pick(rng, &[0, 0, 1, 3, 1_000]);
     succession.lateness = pick(rng, &[0, 0, 3, 15]) * SECOND;
     succession.leavers_stop = rng.random();
@@ -37,11 +50,7 @@ pub(super) fn draw(seed: u64, rng: &mut impl Rng) -> Plan {
         plan.draw_collectors(rng);
     }
 
-    // Each of these stays under a fifth of every committee.
-    let epochs = succession.stakes();
-    let is_small =
-        |&id: &usize| epochs.iter().all(|it| it.get(id).is_none_or(|stake| stake * 5 < it.iter().sum()));
-    let mut small = Vec::from_iter((0..plan.stakes.len()).filter(is_small).map(|id| id as ValidatorId));
+    let mut small = small_validators(&succession);
     small.shuffle(rng);
     plan.forgetful.extend(small.pop().filter(|_| rng.random()));
     plan.byzantine.extend(
@@ -75,7 +84,7 @@ pub(super) fn draw(seed: u64, rng: &mut impl Rng) -> Plan {
         }
     }
 
-    for epoch in 1..epochs.len() as u32 {
+    for epoch in 1..=succession.changes.len() as u32 {
         for moment in [Moment::Announced, Moment::Known, Moment::Near, Moment::Ended, Moment::Begun] {
             if rng.random_ratio(1, 3) {
                 let brief = Plan { heal_at: pick(rng, &[300 * MS, SECOND, 4 * SECOND]), ..plan.clone() };
@@ -99,7 +108,7 @@ pub(super) fn draw(seed: u64, rng: &mut impl Rng) -> Plan {
 }
 
 /// A change to a committee with these `stakes`: a few steps, or a whole turnover.
-fn draw_change(stakes: &[Stake], most: Stake, rng: &mut impl Rng) -> Vec<Step> {
+pub(super) fn draw_change(stakes: &[Stake], most: Stake, rng: &mut impl Rng) -> Vec<Step> {
     let mut members =
         Vec::from_iter((0..stakes.len() as ValidatorId).filter(|&id| stakes[usize::from(id)] > 0));
     members.shuffle(rng);

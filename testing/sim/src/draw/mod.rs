@@ -6,6 +6,7 @@ mod join;
 mod restore;
 mod schism;
 mod siege;
+mod upheaval;
 
 use std::ops::Range;
 
@@ -61,11 +62,14 @@ pub(crate) const BARRIER_SEEDS: Range<u64> = 840_000..CRAWL_SEEDS.start;
 /// In all of these, and in no others, the liars [mangle](Lie::Mangle). Their other faults are drawn as usual.
 pub(crate) const MANGLE_SEEDS: Range<u64> = 2_000_000..3_000_000;
 
-/// In all of these, and in no others, the committee changes. See [`epochs`].
+/// In all of these the committee changes. See [`epochs`].
 pub(crate) const EPOCH_SEEDS: Range<u64> = 3_000_000..4_000_000;
 
 /// In all of these, and in no others, there are fees, a cap on accounts and perhaps an issuer. In half, those change.
 pub(crate) const MONEY_SEEDS: Range<u64> = 7_000_000..8_000_000;
+
+/// In all of these the committee changes too, in an [`upheaval`].
+pub(crate) const UPHEAVAL_SEEDS: Range<u64> = 8_000_000..9_000_000;
 
 impl Plan {
     /// Each choice has a random stream of its own, so that a new one leaves the plans of most seeds as they were.
@@ -76,6 +80,8 @@ impl Plan {
             return Self::draw_with_money(seed);
         } else if EPOCH_SEEDS.contains(&seed) {
             return epochs::draw(seed, &mut seed::rng(seed, "epochs", 0));
+        } else if UPHEAVAL_SEEDS.contains(&seed) {
+            return upheaval::draw(seed, &mut seed::rng(seed, "upheaval", 0));
         }
         let mut plan = Self::draw_for_protocol_1(seed);
         let rng = &mut seed::rng(seed, "protocol", 0);

@@ -33,12 +33,14 @@ pub(crate) struct Archives<'a> {
     busy_since: BTreeMap<ValidatorId, Micros>,
     /// The volumes below this were dropped by some honest validator before the healing.
     dropped: Volume,
+    /// Leavers who do not wait for their release have taken the last copy of a block with them.
+    has_lost_blocks: bool,
 }
 
 impl<'a> Archives<'a> {
     pub(super) fn new(plan: &'a Plan, cluster: &'a Cluster) -> Self {
         let (held, released, answered, busy_since) = Default::default();
-        Self { plan, cluster, held, released, answered, busy_since, dropped: 0 }
+        Self { plan, cluster, held, released, answered, busy_since, dropped: 0, has_lost_blocks: false }
     }
 
     fn epoch_of(&self, volume: Volume) -> &'a Epoch {
@@ -108,9 +110,15 @@ impl<'a> Archives<'a> {
         Ok(())
     }
 
-    /// Leavers who do not wait for their release take their shares with them.
-    fn may_have_lost_blocks(&self) -> bool {
-        self.plan.succession.as_ref().is_some_and(|it| it.leavers_stop) && self.plan.stakes.contains(&0)
+    /// Whether those who are `running` have too few shares of `volume`, and lack a whole copy of some block.
+    fn is_lost(&self, volume: Volume, running: &[(ValidatorId, &Disk)]) -> bool {
+        let (coded, blocks) = (&self.epoch_of(volume).committee, volume_blocks(&self.cluster.chain));
+        let holders = running.iter().filter(|(_, disk)| disk.shelf.has_sound(volume));
+        let shares = holders.filter_map(|(id, _)| self.held.get(&(volume, *id))).flat_map(|[_, last]| last);
+        let stake = BTreeSet::from_iter(shares).into_iter().map(|&it| coded.stake(it)).sum();
+        let is_whole =
+            |place| running.iter().any(|(_, disk)| disk.whole_or_left(volume * blocks + place).is_some());
+        !coded.reaches(stake, 40) && !(1..=blocks).all(is_whole)
     }
 
     pub(crate) fn has_answered(&self, id: ValidatorId) -> bool {
@@ -172,7 +180,7 @@ impl<'a> Archives<'a> {
                 );
                 return Ok(());
             }
-            Answer::Unavailable => now < self.plan.heal_at + RECOVERY || self.may_have_lost_blocks(),
+            Answer::Unavailable => now < self.plan.heal_at + RECOVERY || self.has_lost_blocks,
             Answer::Absent => found.is_none(),
             Answer::Proof(proof) => !wants_block && proves(proof),
             Answer::Block(block, proof) => wants_block && Some(block) == found && proves(proof),
@@ -190,8 +198,13 @@ impl<'a> Archives<'a> {
         running: &[(ValidatorId, &Disk)],
         mut leavers: impl Iterator<Item = ValidatorId>,
     ) -> Option<String> {
-        (!self.may_have_lost_blocks()).then_some(())?;
-        let blocks = volume_blocks(&self.cluster.chain);
+        let (blocks, last) = (volume_blocks(&self.cluster.chain), self.cluster.chain.latest_epoch());
+        if self.plan.succession.as_ref().is_some_and(|it| it.leavers_stop) && self.plan.stakes.contains(&0) {
+            let reached = running.iter().map(|(_, disk)| disk.height()).max().unwrap_or(0);
+            self.has_lost_blocks =
+                now >= self.plan.heal_at && (0..reached / blocks).any(|it| self.is_lost(it, running));
+        }
+        (!self.has_lost_blocks).then_some(())?;
         if now <= self.plan.heal_at {
             let dropped = running.iter().map(|(_, disk)| (disk.first() - 1) / blocks);
             self.dropped = dropped.fold(self.dropped, Volume::max);
@@ -200,7 +213,6 @@ impl<'a> Archives<'a> {
         if let Some(id) = leavers.find(|id| can_drop && !self.released.contains(id)) {
             return Some(format!("{id} has not been released"));
         }
-        let last = self.cluster.chain.latest_epoch();
         let owed = self.dropped.max(last.first_height.saturating_sub(1) / blocks);
         running.iter().find_map(|&(id, disk)| {
             let is_awaited = self.plan.retained(id) <= LONGEST_AWAITED_RETENTION;
