@@ -54,3 +54,10 @@ Three bugs were planted, and `cargo test` was run.
 | a link accepts its newest datagram twice | yes, by `links` |
 | a rebuilt slice's root is not compared | yes, by `pieces` |
 | a leader takes forged transfers from a forwarder | no: the validator target does not check that honest blocks succeed |
+
+## The last four decoders
+
+Tables, payout journals, the archive's labels and parcels, and the operator's socket got targets. In 150 s each under libFuzzer, on a crowded machine, they took 33,000, 618,000, 7.3 million and 11.6 million inputs, and none failed.
+The table's target also requires that no row is left out, and that a journal's copy of the rows reads the same.
+
+To reach the socket's decoder we had it read each request to its end. The `confirm` of 0.1.0 keeps its connection open, so it got no answer, as a model that tested the change found. The word is again taken at its line's end, and the upgrade's check tries that.

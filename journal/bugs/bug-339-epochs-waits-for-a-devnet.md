@@ -9,3 +9,5 @@
 **The test.** `the_file_is_saved_in_a_folder_that_a_devnet_has_locked` fails without it, and so does that check.
 
 **The cost.** An empty file stays beside the epochs.
+
+**Attacked.** After one run as root, a model that tested the fix could not use the folder as its owner, for the lock was root's. It is now opened for reading if it must be.

@@ -24,7 +24,7 @@ PARTS = {"folders": (folders.check, "folders"), "launch": (examples.check_launch
 def main() -> None:
     if sys.argv[1:2] == ["--inside"]:
         with sandbox(PROGRAM, Path(sys.argv[3])) as box:
-            return PARTS[sys.argv[2]][0](box)
+            return PARTS[sys.argv[2]][0](box, sys.argv[4].removesuffix(".tar.xz"))
     parts, fixtures = sys.argv[1:] or list(PARTS), sorted(Path(__file__).parent.glob("*.tar.xz"))
     if not fixtures or not set(parts) <= set(PARTS):
         sys.exit(__doc__)
@@ -36,7 +36,7 @@ def main() -> None:
                 subprocess.run(["tar", "--no-same-owner", "-C", folder.parent, "-xf", fixture, folder.name], check=True)
                 if part == "commands":
                     examples.build_rust(folder)
-        runs = {f"{name}, {part}": isolated(__file__, "--inside", part, folder) for (name, part), folder in places.items()}
+        runs = {f"{name}, {part}": isolated(__file__, "--inside", part, folder, name) for (name, part), folder in places.items()}
         for name, run in runs.items():
             print(f"{name}: {'FAILED' if run.wait() else 'ok'}", flush=True)
     sys.exit(any(run.returncode for run in runs.values()))

@@ -192,11 +192,14 @@ def check(box: Sandbox, knows_epochs: bool) -> None:
         try:
             for node in (0, 1, REPLACED):
                 upgrade(box, node)
+            answer = box.attempt(f"{OLD} confirm --config 0.toml")
+            assert "no answer" not in answer.stderr and "vot" in answer.stdout + answer.stderr, f"the old `confirm` is not answered: {answer}"
             proven, boundary = change_committee(box)
         finally:
             over.set()
         eventually("a payment in the new epoch", lambda: pay_once(NEW) == 0)
         if knows_epochs:
+            # On a busy machine a transfer with so short a life may truly expire. `check_payments` judges every try.
             eventually("an old payer's payment in the new epoch", lambda: pay_once(OLD) == 0)
         else:
             assert pay_once(OLD) != 0, "the old payer took a receipt that it cannot verify"

@@ -113,14 +113,14 @@ def write(box: Sandbox, source: Path) -> None:
     wait_for_height(0, DEVNET_HEIGHT)
 
 
-def check_commands(box: Sandbox) -> None:
+def check_commands(box: Sandbox, release: str) -> None:
     start_devnet(box)
     old, new = json.loads((box.folder / "observed.json").read_text()), observe(box)
     losses = [f"{what} no longer has {sorted(lost)}" for what, facts in old.items() if (lost := set(facts) - set(new.get(what, [])))]
     assert not losses, "\n".join(losses)
     run_typescript(box)
     run_rust(box)
-    if (box.folder / "guides.sh").exists():
+    if release != "0.1.0":
         # The fixture's chain has stood still since it was made, so no block has today's date yet.
         said = box.run("source <(grep -v today.csv guides.sh)")
         assert re.search(r"\+250 from .*INV-2027-0001", said), f"the guide's statement lacks its payment: {said}"
@@ -162,7 +162,7 @@ def run_rust(box: Sandbox) -> None:
         box.wait_for_text(name, last["reference"])
 
 
-def check_launch(box: Sandbox) -> None:
+def check_launch(box: Sandbox, _release: str) -> None:
     """Three operators follow the guide, as it says to on one machine."""
     keys, balances, genesis, start, pay = json.loads((box.folder / "launch.json").read_text())
     start = start.replace("sudo ", "")  # This namespace's user is root.

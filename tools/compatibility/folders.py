@@ -119,7 +119,7 @@ def write(box: Sandbox) -> None:
         box.stop(str(node), signal.SIGKILL if node % 2 else signal.SIGTERM)
 
 
-def check(box: Sandbox) -> None:
+def check(box: Sandbox, release: str) -> None:
     old = json.loads((box.folder / "answers.json").read_text())
     receipts = sorted(box.folder.glob("receipts/*.json"))
     assert len(receipts) == 36, "the fixture lacks receipts"
@@ -160,8 +160,8 @@ def check(box: Sandbox) -> None:
     for node, path, transfers in old["statements"]:
         assert transfers and covers(fetch(node, f"{path}&min_height={old['height']}")["transfers"], transfers), f"node {node} has another {path}"
     pay(box, "today", 1)
-    if (epochs := box.folder / "epochs.bin").exists():
-        saved = epochs.read_bytes()
+    if release != "0.1.0":
+        saved = (epochs := box.folder / "epochs.bin").read_bytes()
         box.run("tidewater epochs")
         assert epochs.read_bytes() == saved, "the epochs file has changed, and the committee has not"
         unfinished.finish_watch(box)

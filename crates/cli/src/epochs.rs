@@ -61,7 +61,11 @@ impl FetchEpochs {
 /// Extends the file at `path`, which another run may have done meanwhile. `source` is the file of `--epochs`.
 fn save(epochs: &Epochs, path: &Path, source: &Path) -> Result<()> {
     let cannot_write = || format!("cannot write {}; name another with --out", path.display());
-    let lock = File::create(path.with_added_extension("lock")).with_context(cannot_write)?;
+    let lock = path.with_added_extension("lock");
+    // It may be another user's.
+    let lock = File::create(&lock)
+        .or_else(|error| File::open(&lock).map_err(|_| error))
+        .with_context(cannot_write)?;
     lock.lock().with_context(cannot_write)?;
     if path.exists() {
         trust::read(epochs, path)?;
@@ -103,6 +107,8 @@ fn the_file_is_saved_in_a_folder_that_a_devnet_has_locked() {
     let (folder, test) = (tempfile::tempdir().unwrap(), tidewater_chain::testing::TestChain::new(&[1]));
     let (devnet, path) = (File::open(folder.path()).unwrap(), folder.path().join("epochs.bin"));
     devnet.lock().unwrap();
+    // Like another user's file, this cannot be opened for writing.
+    std::fs::create_dir(path.with_added_extension("lock")).unwrap();
     let (done, outcome) = std::sync::mpsc::channel();
     std::thread::spawn(move || done.send(save(&Epochs::new(test.chain.at_genesis().into()), &path, &path)));
     outcome.recv_timeout(std::time::Duration::from_secs(60)).unwrap().unwrap();
