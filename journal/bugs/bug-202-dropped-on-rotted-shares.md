@@ -21,7 +21,8 @@ By arithmetic, 80% keeps up among 1,200 with stakes by the square root of rank, 
 **Found later,** by a model that tested this fix and wrote none of it. Audits read the cache of the kernel, so rot on the device passed. Our guess that old shares had left it was wrong. Each reading now evicts its file first. Leavers were also released on any reading since the start, so a hand-over now reads every share again, which delays their release by as long as the check after a start. Tests: `…_sound_only_in_the_kernels_cache`, `a_leaver_with_the_last_whole_copies_…`.
 
 **The fix stopped all dropping in a mixed chain,** as the same model showed. Version 0.2.0 ignores an audit, so an upgraded validator dropped nothing until 80% had upgraded, and said "Healthy". We had filed that as a cost.
-It now fetches and checks every cell of those who have answered no audit for 8 s, if it needs them. Its status has `dropping_waits_at_percent`. Tests: `blocks_are_dropped_while_most_peers_are_yet_to_be_upgraded` and `no_block_goes_on_the_word_of_peers_that_answer_no_audit_…`.
-That fetches up to 2.7 times the history, at 10 MB/s at most, so by arithmetic it keeps up with a third of the full load in a small committee, and with less in a large one. A cell that 0.2.0 sends may come from its kernel's cache. To take its word instead would have been the old bug.
+We then had it fetch and check every cell of those who answer no audit. **That lost blocks, and we undid it.** Another tester flipped bits on the old peers' devices. They sent sound cells from their kernels' caches, the last whole copy went, and 3 of 3 blocks with receipts were gone. We had seen that gap, and had guessed it too narrow to matter.
+Nothing makes 0.2.0 read its device. To drop only while others hold the blocks whole gains nothing either, for those drop theirs on no reading at all. So the blocks stay, the status has `dropping_waits_at_percent`, and [a full disk is no crash](bug-224-hung-and-full-disks.md).
+Test: `the_last_copy_stays_beside_peers_that_answer_no_audit_…`. `blocks_are_dropped_while_most_peers_are_yet_to_be_upgraded` is expected to fail.
 
 **What is left.** A surplus share that is kept serves only its holder's answers.

@@ -21,3 +21,5 @@ Our first try only passed over the gaps outside a transfer's life, which left al
 Tests: `the_sound_blocks_below_a_lost_one_are_indexed_again` and `a_lost_block_fails_no_search_…`.
 
 **A race in the fix.** A block that was mended just after the rebuilding had read it was still named as damaged, and the rebuilding then stood still. The test of stretches hung in 2 of 24 runs; we first blamed the attempt above. The rebuilding now looks again if any block was mended meanwhile.
+
+**Found after that,** by another such model. A lost block held the archivist's only place for mending, and one line whose block was lost had a stream's sound lines rejected. There are now 24 places, and each line has its own outcome. Tests: `a_damaged_block_that_is_lost_…` and `a_line_whose_block_is_lost_…`.

@@ -11,3 +11,5 @@
 
 **What it cost.** One more thread. A node that is far behind may take 3 s to refuse a block. Coding now competes with live blocks on a crowded machine, which was not measured. That the niceness caused the refusals on busy cores is a guess from reading.
 The promise check had demanded the first refusal, under D25. It now lets that one answer pass.
+
+**The fix hid sound blocks,** as a model that tested it found. We had taken one read that hung for a disk that hung, and asked only peers. Disk and peers are now asked together. Test: `one_read_that_hangs_…`.

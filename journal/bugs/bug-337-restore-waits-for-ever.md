@@ -6,8 +6,8 @@
 
 **Cause.** [Restored blocks go only after an audit by 80%](bug-202-dropped-on-rotted-shares.md), and the wait had no end. The source was looked at only after a whole volume.
 
-**The fix.** The shares of 0.2.0's validators are now fetched and checked, so room comes. A validator that has no room and hears under 80% says so, and `restore` fails with that. Any other wait ends after half an hour. A source is looked at after four failures in a row, and one that stays busy for half a minute ends the run.
+**The fix.** A validator that has no room, and hears under 80% or has had its audit ignored for half a minute, says so, and `restore` fails with that. Any other wait ends after half an hour. A source is looked at after four failures in a row, and one that stays busy for half a minute ends the run.
 
 **Tests.** `restore_does_not_wait_for_room_…` and `restore_gives_up_on_a_source_that_answers_nothing_…`. None covers the busy source or the half hour.
 
-**What is left.** With over a fifth down, only as many blocks come back as a quarter of the free room holds. We did not release them on fewer shares, for the follower may be gone by then.
+**What is left.** With over a fifth down or on 0.2.0, only as many blocks come back as a quarter of the free room holds. We did not release them on fewer shares, for the follower may be gone by then.

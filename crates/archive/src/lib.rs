@@ -24,7 +24,6 @@ mod handover;
 mod heir;
 mod in_use;
 mod index;
-mod inspector;
 mod io;
 mod label;
 mod layout;

@@ -22,6 +22,7 @@ pub(crate) struct Roll {
     poll: Poll<(Word, Option<EpochNumber>)>,
     /// Paces the requests for audits.
     audit: Poll<()>,
+    pub(crate) audit_began_at: Option<Time>,
     /// What each has found by reading its share, after when it said so.
     findings: BTreeMap<ValidatorId, (Time, Finding)>,
     /// The blocks of those who hold only some.
@@ -31,7 +32,7 @@ pub(crate) struct Roll {
 impl Roll {
     pub(crate) fn new(terms: &Terms, volume: Volume) -> Self {
         let (poll, audit, findings, remnants) = Default::default();
-        Self { layout: terms.layout(volume), poll, audit, findings, remnants }
+        Self { layout: terms.layout(volume), poll, audit, audit_began_at: None, findings, remnants }
     }
 
     /// Whether all have been called, and have had time to answer.
@@ -124,6 +125,7 @@ impl Roll {
             self.end_audit();
             return false;
         }
+        self.audit_began_at.get_or_insert(cx.now);
         self.findings.retain(|_, (at, finding)| cx.now < *at + RESPITE && *finding == ours);
         let (read, unread): (Vec<_>, Vec<_>) =
             self.claimants(cx.terms, ours).partition(|id| self.findings.contains_key(id));
@@ -138,21 +140,6 @@ impl Roll {
         false
     }
 
-    /// The peers whose audits are awaited and who `are_mute`, if it cannot succeed without them.
-    pub(crate) fn needed_mutes(
-        &self,
-        terms: &Terms,
-        ours: Finding,
-        mut are_mute: impl FnMut(ValidatorId) -> bool,
-    ) -> Vec<ValidatorId> {
-        if !self.is_claimed(terms, ours) {
-            return Vec::new();
-        }
-        let is_mute = |&id: &ValidatorId| id != terms.me && !self.findings.contains_key(&id) && are_mute(id);
-        let (mute, rest): (Vec<_>, Vec<_>) = self.claimants(terms, ours).partition(is_mute);
-        if percent(self.layout.latest().1, rest.into_iter()) < HOLDING_PERCENT { mute } else { Vec::new() }
-    }
-
     /// How much of the latest committee has come as far as is asked so far: to claim its share, and then to read it.
     pub(crate) fn percent_shown(&self, terms: &Terms, ours: Option<Finding>) -> u64 {
         let committee = self.layout.latest().1;
@@ -165,6 +152,7 @@ impl Roll {
 
     pub(crate) fn end_audit(&mut self) {
         self.findings.clear();
+        self.audit_began_at = None;
     }
 
     /// Whether the honest may have too few shares to decode. It takes their own word, so being cut off among liars is not enough.

@@ -23,6 +23,7 @@ pub struct Stock {
     pub(crate) cost: Option<(u64, Duration)>,
     pub(crate) handed_on: Option<u8>,
     pub(crate) held_up: Option<u8>,
+    pub(crate) is_audit_ignored: bool,
     pub(crate) is_released: bool,
 }
 
@@ -46,6 +47,11 @@ impl Stock {
     /// While old blocks should go and have long been unable to, the percentage of the stake that has shown its shares of the oldest.
     pub fn held_up(&self) -> Option<u8> {
         self.held_up
+    }
+
+    /// Whether a copy stays only because peers do not read their shares when asked, as those of release 0.2.0 do not.
+    pub fn is_audit_ignored(&self) -> bool {
+        self.is_audit_ignored
     }
 
     /// Whether a committee without this validator has taken the archive over, so that it may be switched off for good.

@@ -5,7 +5,7 @@ use tidewater_rotor::Time;
 
 use super::Library;
 use crate::context::Context;
-use crate::policy::AUDITS_AT_ONCE;
+use crate::policy::{AUDITS_AT_ONCE, PATIENCE};
 use crate::roll::Roll;
 use crate::{Finding, Message, Volume};
 
@@ -13,16 +13,13 @@ impl Library {
     /// Whether 80% of the stake, and we, have just read all our shares of `volume`. They are asked to for as long as this is.
     /// No copy of any kind is given up on less.
     pub(crate) fn is_replaced(&mut self, cx: &mut Context, volume: Volume) -> bool {
-        let Some(ours) = self.shelf.finding(cx, volume) else { return false };
-        let roll = self.rolls.call(cx, volume);
-        for peer in roll.needed_mutes(cx.terms, ours, |peer| self.inspector.is_mute(cx.now, peer)) {
-            if let Some(share) = self.shelf.share(cx, volume)
-                && self.inspector.has_read(cx, (volume, peer), ours, &share.label.catalogue)
-            {
-                roll.on_audited(cx.now, peer, ours);
-            }
-        }
-        roll.audit(cx, &mut self.auditor, volume, ours)
+        let ours = self.shelf.finding(cx, volume);
+        ours.is_some_and(|ours| self.rolls.call(cx, volume).audit(cx, &mut self.auditor, volume, ours))
+    }
+
+    /// Whether enough have long claimed their shares of some volume, and too few have read them.
+    pub(crate) fn is_audit_ignored(&self, now: Time) -> bool {
+        self.rolls.0.values().any(|(_, roll)| roll.audit_began_at.is_some_and(|at| now >= at + 4 * PATIENCE))
     }
 
     /// How much of the stake has shown its shares of a `volume` that is not replaced yet.
@@ -49,13 +46,11 @@ impl Library {
     }
 
     pub(crate) fn on_audited(&mut self, now: Time, from: ValidatorId, volume: Volume, finding: Finding) {
-        self.inspector.on_audited(from);
         self.rolls.peek(volume).into_iter().for_each(|roll| roll.on_audited(now, from, finding));
     }
 
     /// Reads on in the shares that we or our peers have asked about.
     pub(crate) fn audit(&mut self, cx: &mut Context) {
-        self.inspector.turn(cx);
         for (asker, volume, finding) in self.auditor.read(cx, &mut self.shelf) {
             if asker == cx.terms.me {
                 self.on_audited(cx.now, asker, volume, finding);

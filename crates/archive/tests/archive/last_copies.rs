@@ -1,6 +1,6 @@
 //! No copy goes before its replacement has been read, and any sound copy brings a block back.
 
-use tidewater_archive::{Answer, Message, Parcel, Question};
+use tidewater_archive::{Answer, Message, Question};
 use tidewater_chain::{Change, Hash, Height};
 
 use crate::losses::{LAST, STAKES, TRANSFERS, check_shares, look_up, roomy};
@@ -201,37 +201,33 @@ fn the_slots_of_a_sound_volume_among_lost_ones_are_found() {
 }
 
 /// All but validator 0 are of 0.2.0, which takes no notice of an audit.
-fn with_one_upgraded(transfers: &[u64]) -> World {
-    let mut world = roomy(&[1; 5], transfers);
+pub(crate) fn with_one_upgraded() -> World {
+    let mut world = roomy(&[1; 5], &TRANSFERS);
     world.members[0].lie = |all| all.retain(|it| !matches!(it, Message::Audit(_)));
     world.members[0].disk.room = 0;
     world
 }
 
+/// The cells that they send may be sound only in their kernels' caches.
 #[test]
-fn blocks_are_dropped_while_most_peers_are_yet_to_be_upgraded() {
-    let mut world = with_one_upgraded(&TRANSFERS);
+fn the_last_copy_stays_beside_peers_that_answer_no_audit_and_its_holder_says_why() {
+    let mut world = with_one_upgraded();
+    world.members.iter_mut().for_each(|member| member.disk.room = 0);
     world.run_for(60.0);
-    assert_eq!(world.members[0].disk.first, LAST + 1);
+    let says = |world: &World| (world.stock(0).held_up(), world.stock(0).is_audit_ignored());
+    assert_eq!((world.members[0].disk.first, says(&world)), (1, (Some(20), true)));
+    world.members[0].lie = |_| {};
+    world.run_until(|world| world.members[0].disk.first > LAST);
+    assert_eq!(says(&world), (None, false));
 }
 
 #[test]
-fn no_block_goes_on_the_word_of_peers_that_answer_no_audit_and_cannot_show_every_cell() {
-    let faults: [fn(&mut Vec<Message>); 2] = [
-        |all| all.retain(|it| !matches!(it, Message::Chunk { parcel: Parcel::Cell(0, 2), .. })),
-        |all| {
-            if let Some(Message::Chunk { parcel: Parcel::Cell(0, 2), bytes, .. }) = all.last_mut() {
-                *bytes = vec![9; bytes.len()].into();
-            }
-        },
-    ];
-    for fault in faults {
-        let mut world = with_one_upgraded(&TRANSFERS);
-        (1..3).for_each(|id| world.members[id].lie = fault);
-        world.run_for(30.0);
-        assert_eq!((world.members[0].disk.first, world.stock(0).held_up()), (1, Some(60)));
-        world.members[2].lie = |_| {};
-        world.run_until(|world| world.members[0].disk.first > LAST);
-        assert_eq!(world.stock(0).held_up(), None);
+fn a_damaged_block_that_is_lost_does_not_keep_another_from_being_mended() {
+    let mut world = without_the_third_volume(0);
+    world.run_for(1.0);
+    for height in [10, 3].repeat(20) {
+        world.report_damage(0, height);
+        world.run_for(0.1);
     }
+    assert!(world.members[0].handed > 0);
 }

@@ -15,7 +15,7 @@ use tidewater_store::{Archive, Error};
 use tokio::time::{Instant, sleep};
 
 use super::{Outcome, Placed, Waiter};
-use crate::backend::{RETRY_AFTER, explain};
+use crate::backend::{RETRY_AFTER, explain, report_failure};
 use crate::service::{Proven, Service};
 
 /// For so long the archive is asked again after a transfer that was taken here. Just after a leap it cannot answer yet.
@@ -43,16 +43,26 @@ pub(super) async fn settle(node: Arc<Service>, height: Height, mut waiters: Vec<
 /// Returns those for which to try again, as do its parts.
 async fn try_to_settle(node: &Service, height: Height, waiters: Vec<Waiter>) -> Vec<Waiter> {
     let ids: Vec<_> = waiters.iter().map(|it| (it.id, life(node, it.transfer.payment.expires))).collect();
-    let places: Result<Vec<_>, _> = node
-        .read(height, move |archive| ids.iter().map(|(id, life)| locate(archive, id, life)).collect())
-        .await;
-    let places = match places {
+    let places = node.read(height, move |archive| {
+        Ok(Vec::from_iter(ids.iter().map(|(id, life)| locate(archive, id, life))))
+    });
+    let places = match places.await {
         Ok(places) => places,
         Err(problem) => return reject(waiters, &problem),
     };
     // Each waits in its own turns, and is told `busy` alone. But the connections of one address share the reads of blocks.
     let (mut held, mut old) = (BTreeMap::<_, BTreeMap<_, Vec<_>>>::new(), BTreeMap::<_, Vec<_>>::new());
+    places
+        .iter()
+        .filter_map(|it| it.as_ref().err())
+        .take(1)
+        .for_each(|error| report_failure(error, &*node.backend));
+    let mut failed = Vec::new();
     for (waiter, place) in waiters.into_iter().zip(places) {
+        let Ok(place) = place else {
+            failed.push(waiter);
+            continue;
+        };
         let (asker, expires) = (waiter.asker, waiter.transfer.payment.expires);
         match place {
             Place::At(height, index) => {
@@ -64,10 +74,11 @@ async fn try_to_settle(node: &Service, height: Height, waiters: Vec<Waiter>) -> 
             Place::NotFrom(_) => answer_absent(waiter, height),
         }
     }
+    let failed = reject(failed, &Code::Unavailable.into());
     let held = held.into_values().map(|blocks| settle_held(node, blocks));
     let old = old.into_iter().map(|(asker, waiters)| asker.scope(settle_archived(node, height, waiters)));
     let (held, old) = join(join_all(held), join_all(old)).await;
-    held.into_iter().chain(old).flatten().collect()
+    held.into_iter().chain(old).flatten().chain(failed).collect()
 }
 
 fn answer_absent(waiter: Waiter, height: Height) {

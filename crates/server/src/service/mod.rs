@@ -48,6 +48,8 @@ pub struct Service {
     section_reads: Gate,
     /// For questions to the coded archive.
     seats: Gate,
+    /// Their own, for a disk that hangs keeps those.
+    borrowers: Gate,
     progress: Arc<Progress>,
     freshness: Mutex<Freshness>,
     reading: Arc<Pulse>,
@@ -77,6 +79,7 @@ impl Service {
             block_reads,
             section_reads: Gate::new(MAX_BLOCK_READS, 1),
             seats: Gate::new(MAX_QUESTIONS, 1),
+            borrowers: Gate::new(MAX_QUESTIONS, 1),
             progress,
             freshness: Mutex::default(),
             reading: Arc::default(),

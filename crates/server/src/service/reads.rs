@@ -1,18 +1,23 @@
 //! Reading final blocks and their proofs, from the disk or from the coded archive.
 
 use std::sync::Arc;
+use std::time::Duration;
 
-use futures_util::FutureExt;
+use futures_util::future::select_ok;
+use futures_util::{FutureExt, TryFutureExt};
 use tidewater_api::{Code, Problem};
 use tidewater_archive::{Answer, Question};
 use tidewater_chain::{Block, Excerpt, FinalityProof, Header, Height, Register, TransferId};
 use tidewater_store::{Archive, Error};
 use tokio::sync::oneshot;
-use tokio::time::timeout;
+use tokio::time::{sleep, timeout};
 
 use super::Service;
-use crate::backend::{PATIENCE, explain, report_failure};
-use crate::gate::Pass;
+use crate::backend::{Asked, Backend, PATIENCE, explain, report_failure};
+use crate::gate::{Gate, Pass};
+
+/// A disk that is in doubt has this long before peers are asked too.
+const HEAD_START: Duration = Duration::from_millis(50);
 
 impl Service {
     /// Runs `read` on a thread that may block, once the archive holds the block at `height`. Whole blocks are for
@@ -49,21 +54,42 @@ impl Service {
         }
     }
 
-    /// Whether the disk cannot give the block at `height` for now.
-    fn is_out_of_reach(&self, height: Height) -> bool {
+    /// Whether the disk may be unable to give the block at `height`.
+    fn is_in_doubt(&self, height: Height) -> bool {
         let is_unwritten = height > self.archive.height();
         self.reading.has_stopped() || (is_unwritten && (height > self.height() || self.writing.has_stopped()))
     }
 
-    /// Asks the coded archive in the asker's turn. If the work goes on though the client leaves, the seat stays taken.
-    async fn recall(&self, question: Question) -> Result<(Answer, Pass), Problem> {
-        let (seat, backend) = (self.seats.enter().await?, self.backend.clone());
-        let is_for_peers = matches!(question, Question::Block(height) | Question::Proof(height) if self.is_out_of_reach(height));
-        let asking = async move {
-            let answer =
-                if is_for_peers { backend.recall_from_peers(question) } else { backend.recall(question) };
-            Ok((answer.await?, seat))
+    /// The answer of the disk or of the peers, whichever has one first. One read that hangs says nothing of the others.
+    async fn own_or_borrowed(
+        &self,
+        (height, question): (Height, Question),
+        own: impl Future<Output = Result<Answer, Problem>> + Send,
+    ) -> Result<(Answer, Option<Pass>), Problem> {
+        let own = (height <= self.height()).then(|| own.map_ok(|answer| (answer, None)).boxed());
+        let borrowed = async {
+            sleep(HEAD_START).await;
+            match self.ask_in_turn(&self.borrowers, question, Backend::recall_from_peers).await? {
+                (found @ (Answer::Block(..) | Answer::Proof(_)), seat) => Ok((found, Some(seat))),
+                (other, _) => Err(refusal(&other)),
+            }
         };
+        Ok(select_ok(own.into_iter().chain([borrowed.boxed()])).await?.0)
+    }
+
+    async fn recall(&self, question: Question) -> Result<(Answer, Pass), Problem> {
+        self.ask_in_turn(&self.seats, question, Backend::recall).await
+    }
+
+    /// Asks the coded archive in the asker's turn. If the work goes on though the client leaves, the seat stays taken.
+    async fn ask_in_turn(
+        &self,
+        seats: &Gate,
+        question: Question,
+        ask: for<'a> fn(&'a (dyn Backend + 'static), Question) -> Asked<'a, Answer>,
+    ) -> Result<(Answer, Pass), Problem> {
+        let (seat, backend) = (seats.enter().await?, self.backend.clone());
+        let asking = async move { Ok((ask(&*backend, question).await?, seat)) };
         if self.backend.passes_questions_on() {
             return asking.await;
         }
@@ -92,9 +118,20 @@ impl Service {
 
     /// The proof of the final block at `height`.
     pub(crate) async fn proof(&self, height: Height) -> Result<FinalityProof, Problem> {
-        if self.is_out_of_reach(height) && self.provable(height).now_or_never().flatten().is_none() {
-            return self.recall_proof(Question::Proof(height)).await;
+        if !self.is_in_doubt(height) {
+            return self.own_proof(height).await;
         }
+        match self
+            .own_or_borrowed((height, Question::Proof(height)), self.own_proof(height).map_ok(Answer::Proof))
+            .await?
+            .0
+        {
+            Answer::Proof(proof) => Ok(proof),
+            other => Err(refusal(&other)),
+        }
+    }
+
+    async fn own_proof(&self, height: Height) -> Result<FinalityProof, Problem> {
         if let Some(proof) = timeout(PATIENCE, self.provable(height)).await.map_err(|_| Code::Busy)? {
             return Ok(Arc::unwrap_or_clone(proof.whole()));
         }
@@ -142,19 +179,29 @@ impl Service {
         height: Height,
         prepare: impl Future<Output = Result<F, Code>>,
     ) -> Result<T, Problem> {
-        if height < self.archive.first() || self.is_out_of_reach(height) {
-            let (answer, seat) = self.recall(Question::Block(height)).await?;
+        if !self.is_in_doubt(height) {
+            return self.read_own_block(height, prepare).await;
+        }
+        let own = self.read_own_block(height, async { Ok(Answer::Block) });
+        let (answer, seat) = self.own_or_borrowed((height, Question::Block(height)), own).await?;
+        let Answer::Block(block, proof) = answer else { return Err(refusal(&answer)) };
+        let (then, (reply, outcome)) = (prepare.await?, oneshot::channel());
+        // Every thread of the pool may be waiting for the disk.
+        drop(std::thread::Builder::new().spawn(move || drop((reply.send(then(block, proof)), seat))));
+        outcome.await.map_err(|_| Code::Unavailable.into())
+    }
+
+    async fn read_own_block<T: Send + 'static, F: FnOnce(Arc<Block>, FinalityProof) -> T + Send + 'static>(
+        &self,
+        height: Height,
+        prepare: impl Future<Output = Result<F, Code>>,
+    ) -> Result<T, Problem> {
+        if height < self.archive.first() {
+            let (answer, _seat) = self.recall(Question::Block(height)).await?;
             let Answer::Block(block, proof) = answer else { return Err(refusal(&answer)) };
             let then = prepare.await?;
-            let (reply, outcome) = oneshot::channel();
-            let work = move || drop((reply.send(then(block, proof)), seat));
-            if self.reading.has_stopped() {
-                // Every thread of the pool may be waiting for the disk.
-                drop(std::thread::Builder::new().spawn(work));
-            } else {
-                tokio::task::spawn_blocking(work);
-            }
-            return outcome.await.map_err(|_| Code::Unavailable.into());
+            let outcome = tokio::task::spawn_blocking(move || then(block, proof)).await;
+            return outcome.map_err(|_| Code::Unavailable.into());
         }
         let (then, turn) = (prepare.await?, self.block_reads.enter().await?);
         let outcome = self.read_held(height, move |archive| {

@@ -55,3 +55,37 @@ fn one_that_has_lost_its_disk_gives_the_blocks_that_it_has_fetched_in_a_stall() 
     );
     assert!(chain.get(0, "/v1/blocks/1000000").contains("catching_up"), "it says how far the chain has come");
 }
+
+/// The pipe is gone again once one read waits for it.
+#[test]
+fn one_read_that_hangs_does_not_hide_the_sound_blocks_of_a_validator_without_peers() {
+    let chain = Chain::launched(1);
+    let (receipt, height) = pay_and_follow(&chain, 0);
+    chain.each(0..1, "ln v#/data/log/00000000 sound && mkfifo pipe && mv pipe v#/data/log/00000000");
+    assert!(!chain.get(0, "/v1/blocks/1?transfers=false").contains("finality"));
+    chain.each(0..1, "mv sound v#/data/log/00000000");
+    for _ in 0..3 {
+        eventually("it gives the block", || first_transfer(&chain, 0, height) == receipt["transfer"]);
+    }
+}
+
+/// Alone, it has nobody to mend the block from until a volume has ended, and that volume cannot be coded.
+#[test]
+fn a_line_whose_block_is_lost_does_not_have_the_sound_lines_beside_it_rejected() {
+    use std::io::Write;
+    let chain = Chain::launched(1);
+    let (lost, height) = pay_and_follow(&chain, 0);
+    let Signature(signature) = serde_json::from_value(lost["transfer"]["signature"].clone()).unwrap();
+    damage(&chain, "v0/data", &signature);
+    chain.each(0..1, "rm paid.json");
+    let (sound, _) = pay_and_follow(&chain, 0);
+    eventually("it is not in memory", || chain.height(0) > Some(height + 30));
+
+    let lines = format!("{}\n{}\n", lost["transfer"], sound["transfer"]);
+    let request =
+        format!("POST /v1/transfers/stream HTTP/1.0\r\ncontent-length: {}\r\n\r\n{lines}", lines.len());
+    let mut stream = std::net::TcpStream::connect(("127.0.0.1", chain.port(0))).unwrap();
+    stream.write_all(request.as_bytes()).unwrap();
+    let answer = std::io::read_to_string(stream).unwrap();
+    assert!(answer.contains(r#""type":"final""#), "{answer}");
+}
