@@ -11,11 +11,14 @@ Seeds 3000585, 3000777, 3402799, 3403794, 3871774 and 3873397 were traced on 0.2
 Two more ways to the same halt were found by reading, and closed:
 
 - A joiner kept to the highest certificate that it had seen, though nobody had that snapshot any more. It now gives one up after 11 s with no page.
-- One that lacked fewer blocks than it had never leapt, though the next was lost. It now does after 44 s, unless damage has cut its own chain short, for then its log may hold last copies.
+- One that lacked fewer blocks than it had never leapt, though the next was lost. It now does once the chain has stood for 55 s, unless damage has cut its own chain short, for then its log may hold last copies.
 
 **The tests.** `needed_newcomers_join_though_snapshots_and_old_blocks_are_lost`, the three in `attacks/saved_snapshot.rs`, and, with real files, `a_chain_that_has_restarted_gives_a_saved_snapshot_…`. Each fails without its part of the fix.
 
 **The cost.** At most 1 MB/s of writes on average, and room for two snapshots: 1.1 GB at ten million accounts. To load one takes about as much memory as to join from it. Neither was measured. The folder's format keeps its number, for 0.2.0 ignores the file.
+
+**A fault of the first version.** It leapt whenever a block had not come for 44 s. A model that tested the archive, and wrote none of this, kept long datagrams from a validator for 52 s. At the heal the snapshot outran the block, and the validator gave up all its whole blocks.
+Now the chain must stand too, blocks do not give way to that snapshot, and it is held for 11 s after it has come whole, which shows that the network works. `a_long_fault_of_the_network_makes_nobody_give_up_its_blocks` fails without that.
 
 **Other ways.**
 

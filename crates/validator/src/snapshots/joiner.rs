@@ -3,7 +3,7 @@
 //! Whenever that does not go well, the blocks are fetched as if there were no snapshots.
 
 use rand::Rng;
-use tidewater_chain::{Header, Height, Manifest, SnapshotCertificate, ValidatorId, ValidatorSet};
+use tidewater_chain::{Header, Height, Manifest, Slot, SnapshotCertificate, ValidatorId, ValidatorSet};
 use tidewater_ledger::Ledger;
 use tidewater_snapshot::{Download, Fragment, Request, Work};
 
@@ -20,7 +20,8 @@ enum Stage {
     /// newer one does not put that off, or one who can finish none would never fetch a block.
     Fetching(Box<Download>, Time),
     Restoring(Box<Header>),
-    Restored(Box<Ledger>),
+    /// It is not taken before this time.
+    Restored(Box<Ledger>, Time),
 }
 
 #[derive(Default)]
@@ -31,8 +32,10 @@ pub(super) struct Joiner {
     attesters: ValidatorSet,
     /// The snapshots that no peer has given us. They get another try once we have found no other until that time.
     given_up: (Vec<Height>, Time),
-    /// Our ledger's height, and since when it has waited there for a final block.
-    waiting: (Height, Time),
+    /// Our ledger's height and the last final slot, and since when both have stood while we lack a final block.
+    waiting: ((Height, Slot), Time),
+    /// The snapshot is wanted only because of that. Blocks do not give way to it, and it is dropped if either moves.
+    is_last_resort: bool,
 }
 
 impl Joiner {
@@ -42,12 +45,13 @@ impl Joiner {
 
     pub(super) fn arriving(&self, cx: &Context) -> Option<Header> {
         match &self.stage {
+            _ if self.is_last_resort => None,
             Stage::Idle => None,
             Stage::Fetching(download, until) => {
                 (cx.now < *until && is_moving(cx, download)).then_some(download.manifest().header)
             }
             Stage::Restoring(header) => Some(**header),
-            Stage::Restored(ledger) => Some(*ledger.tip()),
+            Stage::Restored(ledger, _) => Some(*ledger.tip()),
         }
     }
 
@@ -75,14 +79,18 @@ impl Joiner {
         }
     }
 
-    pub(super) fn on_restored(&mut self, ledger: Box<Ledger>) {
-        self.stage = Stage::Restored(ledger);
+    /// The network may only just have healed, so before a last resort the block gets time to come too.
+    pub(super) fn on_restored(&mut self, cx: &Context, ledger: Box<Ledger>) {
+        let stalls = if self.is_last_resort { STALLS_FOR_A_SNAPSHOT } else { 0 };
+        self.stage = Stage::Restored(ledger, cx.now + cx.timing.stall * stalls);
     }
 
     /// The ledger to leap to. A leap gives up our blocks, so it waits until the votes that vouch for them have left.
     pub(super) fn poll(&mut self, cx: &Context) -> Option<Box<Ledger>> {
         match std::mem::take(&mut self.stage) {
-            Stage::Restored(ledger) if !cx.effects.holds_back_a_notar_vote() => return Some(ledger),
+            Stage::Restored(ledger, due) if cx.now >= due && !cx.effects.holds_back_a_notar_vote() => {
+                return Some(ledger);
+            }
             stage => self.stage = stage,
         }
         None
@@ -101,14 +109,17 @@ impl Joiner {
         // One that hears nobody has no reason to think that a block is lost.
         let is_alone =
             || view.peers.all().iter().all(|&it| view.peers.presence().is_out_of_contact(cx.now, it));
-        if lag == 0 || tip.height != self.waiting.0 || is_cut_short || is_alone() {
-            self.waiting = (tip.height, cx.now);
+        if lag == 0 || (tip.height, finalized) != self.waiting.0 || is_cut_short || is_alone() {
+            self.waiting = ((tip.height, finalized), cx.now);
+            if self.is_last_resort && !matches!(self.stage, Stage::Restoring(_)) {
+                self.stage = Stage::Idle;
+            }
         }
         self.give_up_if_due(cx);
         // No fewer slots than blocks lie between.
-        let may_be_far = lag > self.longest_walk(cx, tip.height);
+        let may_be_far = lag > longest_walk(cx, tip.height);
         let is_fetching = matches!(self.stage, Stage::Fetching(..));
-        if (may_be_far || is_fetching) && cx.now >= self.next_ask {
+        if (may_be_far || is_fetching || self.is_stuck(cx)) && cx.now >= self.next_ask {
             self.next_ask = cx.now + cx.timing.retry;
             let known = best.map_or(0, SnapshotCertificate::height).max(tip.height);
             for peer in view.peers.draw_likely(cx, 1) {
@@ -125,6 +136,9 @@ impl Joiner {
                 Stage::Fetching(_, until) => until,
                 _ => cx.now + cx.timing.slot * cx.chain.snapshot_blocks() as u32,
             };
+            if !is_fetching {
+                self.is_last_resort = manifest.header.height - tip.height <= longest_walk(cx, tip.height);
+            }
             self.attesters = cx.chain.committee(manifest.header.slot).ids_of(&attested.signers).collect();
             let download = Download::new(cx.now, *manifest, cx.timing.overdue);
             self.stage = Stage::Fetching(Box::new(download), until);
@@ -148,7 +162,7 @@ impl Joiner {
                     cx.effects.send(peer, Message::Snapshot(tidewater_snapshot::Message::Want(request)));
                 }
             }
-            Stage::Idle | Stage::Restoring(_) | Stage::Restored(_) => {}
+            Stage::Idle | Stage::Restoring(_) | Stage::Restored(..) => {}
         }
     }
 
@@ -169,23 +183,27 @@ impl Joiner {
     /// Whether to fetch the snapshot of `manifest`, instead of what we are doing.
     fn prefers(&self, cx: &Context, tip: Height, manifest: &Manifest) -> bool {
         match &self.stage {
-            Stage::Idle => manifest.header.height.saturating_sub(tip) > self.longest_walk(cx, tip),
+            Stage::Idle if self.is_stuck(cx) => manifest.header.height > tip,
+            Stage::Idle => manifest.header.height.saturating_sub(tip) > longest_walk(cx, tip),
             // Peers keep the last but one, which is worth finishing if that is nearer than beginning again.
             Stage::Fetching(download, _) => {
                 let is_promising = download.is_half_done() && is_moving(cx, download);
                 let grace = if is_promising { cx.chain.snapshot_blocks() } else { 0 };
                 manifest.header.height > download.manifest().header.height + grace
             }
-            Stage::Restoring(_) | Stage::Restored(_) => false,
+            Stage::Restoring(_) | Stage::Restored(..) => false,
         }
     }
 
-    /// The most blocks that are fetched one by one from the height `tip`. After a leap every old block must be rebuilt, so it
-    /// is only for one who lacks more than it has, or more than it would keep, or a block that does not come.
-    fn longest_walk(&self, cx: &Context, tip: Height) -> Height {
-        let is_stuck = cx.now >= self.waiting.1 + cx.timing.stall * STALLS_FOR_A_BLOCK;
-        if is_stuck { 0 } else { tip.min(cx.tuning.retained_blocks).max(cx.chain.snapshot_blocks()) }
+    fn is_stuck(&self, cx: &Context) -> bool {
+        cx.now >= self.waiting.1 + cx.timing.stall * STALLS_FOR_A_BLOCK
     }
+}
+
+/// The most blocks that are fetched one by one from the height `tip`. After a leap every old block must be rebuilt, so it
+/// is only for one who lacks more than it has, or more than it would keep.
+fn longest_walk(cx: &Context, tip: Height) -> Height {
+    tip.min(cx.tuning.retained_blocks).max(cx.chain.snapshot_blocks())
 }
 
 fn is_moving(cx: &Context, download: &Download) -> bool {

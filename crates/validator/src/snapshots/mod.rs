@@ -162,7 +162,7 @@ impl Snapshots {
                 forgers.iter().for_each(|&forger| self.tally.remove(forger));
                 return Some(Output::Forgers(forgers));
             }
-            Done::Restored(ledger) => self.joiner.on_restored(ledger),
+            Done::Restored(ledger) => self.joiner.on_restored(cx, ledger),
             Done::UnknownEpoch => (self.joiner, self.lacks_epoch) = (Joiner::default(), true),
             Done::Loaded(found) => {
                 (self.is_loading, self.next_load) = (false, cx.now + cx.timing.stall * STALLS_FOR_A_SNAPSHOT);

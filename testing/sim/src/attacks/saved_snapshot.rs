@@ -66,3 +66,33 @@ fn a_sleeper_turns_to_an_older_snapshot_if_nobody_has_saved_the_latest() {
         }
     });
 }
+
+/// No block is lost. The sleeper gets neither blocks nor pages for 50 s, and then the pages a little sooner.
+#[test]
+fn a_long_fault_of_the_network_makes_nobody_give_up_its_blocks() {
+    for is_stalled in [false, true] {
+        let plan = Plan { replay_window: 8, heal_at: 999 * SECOND, ..Plan::calm(0, vec![1; 5]) };
+        let cluster = Cluster::new(&plan);
+        let mut world = World::new(&plan, &cluster, false);
+        run_for(&mut world, 90);
+        world.crash(SLEEPER).unwrap();
+        run_for(&mut world, 5);
+        (2..SLEEPER).filter(|_| is_stalled).for_each(|host| world.crash(host).unwrap());
+        world.restart(SLEEPER, None).unwrap();
+        world.network.weather.censored = Some(|_, it| {
+            matches!(
+                it,
+                Message::Block(_)
+                    | Message::Archive(_)
+                    | Message::Snapshot(tidewater_snapshot::Message::Fragment(_))
+            )
+        });
+        run_for(&mut world, 50);
+        world.network.weather.censored = Some(|_, it| matches!(it, Message::Block(_) | Message::Archive(_)));
+        run_for(&mut world, 3);
+        world.network.weather.censored = None;
+        run_for(&mut world, 20);
+        assert!(status(&world, SLEEPER).serving);
+        assert_eq!(world.hosts[SLEEPER].disk.base(), 0, "it has leapt");
+    }
+}
