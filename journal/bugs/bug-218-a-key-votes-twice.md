@@ -23,7 +23,7 @@
 - After a gap of six windows a running validator asks for its key's votes. Before, it noticed a copy only if a certificate happened to name it, and never while it awaited a fence.
 - While it hears 80% voting, a log resumes only after 6.6 s with nothing final, so one bad leader no longer calls up a rolled-back one.
 
-**The tests** are the last three of `crates/cli/tests/program/restarts/moves.rs`, and those of `crates/validator/src/lifecycle/tests/copies.rs`.
+**The tests** are the last five of `crates/cli/tests/program/restarts/moves.rs`, and those of `crates/validator/src/lifecycle/tests/copies.rs`.
 
 **What it cost.** A launch or a start after a reboot takes up to 2.2 s more if any peer is silent. Each sync renames a folder. A return from a long cut takes a round of hellos. `confirm` needs `--left` after a change of host name too, as in a new container.
 
@@ -44,3 +44,6 @@
 | A copy passes its fence, and the first then hears only peers that have none of its votes | a lost machine (D354), and a cut that has healed (B16) |
 
 The question after a gap holds back timeouts, leading and answers, but not the vote for a block that has been executed. Fetching the gap's blocks takes longer than an answer, unless the network orders them otherwise.
+
+**What a model that tested this found.** A devnet stood under a new host name, for it confirms its own disks. The package could write its note only on the data's disk, and now has `/etc/tidewater/voted`. A tally that 0.2.0 had left beside a new folder belied a sound anchor, so only one of the same log counts.
+Still open: `rsync --inplace --delete` of the anchor's folder takes the tally back too, as a snapshot does. And a folder that only 0.2.0 has run on names no machine, so it needs no `--left`.

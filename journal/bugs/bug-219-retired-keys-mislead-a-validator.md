@@ -7,14 +7,15 @@
 **Cause.** A validator took its bearings from the first 60% of the last committee that it knew.
 
 **The fix.** It first finds the latest epoch that is known to have begun: from a file beside its anchor, from all its sources, and from `trusted_hash`. It neither votes nor serves before that epoch, and ignores those who had left by then, but for blocks that it asks for by hash.
-If it has no log and no source, it hears all the peers that it knows for 2.2 s before it takes any change, and stops if two tell of different histories. That is noted in its folder, for a forged change may by then have unseated the honest one.
+If it has no log and no trusted hash, it hears all the peers that it knows for 2.2 s before it takes any change, and stops if two tell of different histories. That is noted in its folder, for a forged change may by then have unseated the honest one.
 
 **The tests** are in `crates/cli/tests/program/committee/retired.rs`.
 
-**What it cost.** An empty folder after a reboot or a long absence waits until a source answers, so dead sources must be corrected. A silent source delays any such start by nine slots. One Byzantine or retired peer can stop a validator that has no log and no sources, until it is given some. A forged change at a source stops it until it has a trusted hash. One that has followed the chain, and has its log, is stopped by neither.
+**What it cost.** A silent source delays a start by a slot, or by nine after a reboot or a long absence. One Byzantine or retired peer, or a forged change at a source, can stop a validator that has no log until it is given a trusted hash. One that has followed the chain, and has its log, is stopped by neither. A member whose trusted hash is that of a pending epoch sits out until the boundary.
 
 **Options that lost.** To take no change at all from peers would stop every founder that has lost its disk and has no sources, and gain little, for retired keys need forge no change. To wait for a majority of the sources would wait for ever once most have left.
 
-**What is left.** A validator that has missed the retirement, has no trusted hash, and hears no honest source or peer reads just what it would if those keys still ran the chain. There it must vote (D354, B16). A sleeper that has its log does not wait for dead sources, nor compare its peers' histories, or retired keys could stop any validator that restarts.
+**What is left.** A validator that has missed the retirement, has no trusted hash, and hears no honest source or peer reads just what it would if those keys still ran the chain. There it must vote (D354, B16). A sleeper that has its log does not compare its peers' histories, or retired keys could stop any validator that restarts.
 
 **What the first fix got wrong,** as a model that tested it found. A proof that took 30 s to come counted as a dispute, so a plain cut stopped the validator. Now only a proof that does not fit does.
+An empty folder waited for a source for ever, among healthy peers; it now goes on with those. And four ways were left to mislead one that knew better: a trusted hash counted only without a log; a running validator never learned from its sources that an epoch had begun; a second start asked nobody; and any source's answer ended the comparison of peers.

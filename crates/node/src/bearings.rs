@@ -7,14 +7,13 @@ use std::path::PathBuf;
 use std::sync::Arc;
 use std::time::Duration;
 
-use anyhow::{Context, Result, bail, ensure};
+use anyhow::{Result, bail, ensure};
 use futures_util::future::join_all;
 use tidewater_chain::{Chain, EpochNumber, Hash, Outside, Recovered};
-use tidewater_client::{Client, Epochs, Timing};
-use tokio::time::timeout;
+use tidewater_client::{Epochs, Timing};
 
-use crate::Config;
 use crate::keepsakes::Keepsakes;
+use crate::{Config, sources};
 
 /// An absence is long if it outlasts both the activation delay and this.
 const SHORT_ABSENCE: Duration = Duration::from_secs(60);
@@ -25,7 +24,6 @@ pub(crate) struct Bearings {
     chain: Arc<Chain>,
     begun: EpochNumber,
     is_absence_long: bool,
-    has_answer: bool,
     /// Why the sources were not believed. That stops only one that lacks its log, for a source may have retired keys too.
     conflict: Option<String>,
 }
@@ -38,13 +36,7 @@ impl Bearings {
         kept: &Keepsakes,
         report: impl Fn(&str),
     ) -> Result<Self> {
-        let mut it = Self {
-            chain: chain.clone(),
-            begun: 0,
-            is_absence_long: false,
-            has_answer: false,
-            conflict: None,
-        };
+        let mut it = Self { chain: chain.clone(), begun: 0, is_absence_long: false, conflict: None };
         let is_trusted =
             |chain: &Chain| config.trusted_hash.is_none_or(|hash| number_of(chain, hash).is_some());
         let remembered = kept.recall();
@@ -69,31 +61,34 @@ impl Bearings {
         Ok(it)
     }
 
-    /// Asks the sources, if the committee can have changed in this `absence`. With an empty folder it waits for an answer.
-    pub(crate) fn renew(&mut self, config: &Config, absence: Duration, report: impl Fn(&str)) -> Result<()> {
+    /// Asks the sources. After a short `absence` a silent one costs only a slot.
+    pub(crate) fn renew(&mut self, config: &Config, absence: Duration) -> Result<()> {
+        let dispute = dispute_file(config);
+        if let (Ok(cause), None) = (std::fs::read_to_string(&dispute), config.trusted_hash) {
+            bail!("an earlier start has stopped, as {} notes: {cause}", dispute.display());
+        }
         let delay = self.chain.slot_time() * self.chain.activation_delay() as u32;
         let is_empty = tidewater_store::chain_id(&config.data_dir).is_none()
             || tidewater_store::has_empty_log(&config.data_dir);
         self.is_absence_long = absence >= delay.max(SHORT_ABSENCE);
-        let dispute = dispute_file(config);
-        if config.sources.is_empty() {
-            if let Ok(cause) = std::fs::read_to_string(&dispute) {
-                bail!("an earlier start has stopped, as {} notes: {cause}", dispute.display());
-            }
-            Ok(())
-        } else if (is_empty && self.is_absence_long) || dispute.exists() {
-            self.await_answer(config, || {
-                report("Waiting until one of `sources` says which committee is the present one; name present members there")
-            })
-        } else if is_empty || absence >= delay {
-            self.ask(config)
-        } else {
-            Ok(())
-        }
+        let is_quick = absence < delay && !is_empty;
+        let patience =
+            if is_quick { self.chain.slot_time() } else { Timing::of(&self.chain).objection_wait() };
+        self.ask(config, patience).map(drop)
     }
 
-    /// What the validator is to know beside its `log`.
-    pub(crate) fn conclude(self, config: &Config, absence: Duration, log: &Recovered) -> Result<Outside> {
+    /// The latest epoch that is proven to have begun. A trusted hash proves nothing, for it may have been set too soon.
+    pub(crate) fn begun(&self) -> EpochNumber {
+        self.begun
+    }
+
+    /// What the validator is to know beside its `log`. Its key was `admitted` to that epoch.
+    pub(crate) fn conclude(
+        self,
+        config: &Config,
+        absence: Duration,
+        (log, admitted): (&Recovered, EpochNumber),
+    ) -> Result<Outside> {
         let lacks_log = log.fence.is_none();
         // A newcomer's log has seen no more than an empty folder has.
         let has_seen_nothing =
@@ -105,28 +100,27 @@ impl Bearings {
             ),
             None => {}
         }
-        if dispute_file(config).exists() {
-            std::fs::remove_file(dispute_file(config)).context("cannot remove the note of a dispute")?;
+        let trusted = config.trusted_hash.and_then(|hash| number_of(&self.chain, hash));
+        // A newcomer has no vote before its epoch, and needs the leavers until that has begun.
+        let awaited = trusted.filter(|&it| it > self.begun && (lacks_log || it > admitted));
+        if let Some(epoch) = awaited {
+            tracing::info!(epoch, "it neither votes nor serves before the epoch of `trusted_hash`");
         }
-        let trusted = config.trusted_hash.filter(|_| lacks_log).and_then(|hash| number_of(&self.chain, hash));
-        let has_only_peers = lacks_log && self.is_absence_long && !self.has_answer;
-        Ok(Outside { absence, begun: self.begun.max(trusted.unwrap_or(0)), has_only_peers })
+        let compares_histories = lacks_log && self.is_absence_long && trusted.is_none();
+        Ok(Outside { absence, begun: awaited.unwrap_or(self.begun), compares_histories })
     }
 
     fn await_answer(&mut self, config: &Config, report: impl FnOnce()) -> Result<()> {
-        self.ask(config)?;
-        if !self.has_answer {
-            report();
-        }
-        while !self.has_answer {
-            std::thread::sleep(Timing::of(&self.chain).patience);
-            self.ask(config)?;
+        let (timing, mut report) = (Timing::of(&self.chain), Some(report));
+        while !self.ask(config, timing.objection_wait())? {
+            report.take().into_iter().for_each(|report| report());
+            std::thread::sleep(timing.patience);
         }
         Ok(())
     }
 
-    /// Waits for every source, for any one of them can prove the rest to be behind.
-    fn ask(&mut self, config: &Config) -> Result<()> {
+    /// Waits for every source, for any one of them can prove the rest to be behind. Says whether any has answered.
+    fn ask(&mut self, config: &Config, patience: Duration) -> Result<bool> {
         // Not our own chain, which may be a false one, and must not take a change that another source then contradicts.
         let theirs = Arc::new(self.chain.at_genesis());
         for epoch in self.chain.epochs().take(self.begun as usize + 1) {
@@ -135,26 +129,15 @@ impl Bearings {
         let unreached = config.trusted_hash.filter(|&hash| number_of(&theirs, hash).is_none());
         let epochs =
             Arc::new(Epochs::new(theirs.clone()).trusting(unreached.or(Some(theirs.latest_epoch().hash))));
-        let patience = Timing::of(&theirs).objection_wait();
-        let answers = config.endpoints()?.into_iter().map(async |source| {
-            let client = Client::with_epochs(epochs.clone(), vec![source]);
-            loop {
-                let known = theirs.latest_epoch().number;
-                match timeout(patience, client.sync_epochs()).await {
-                    Err(_) if theirs.latest_epoch().number > known => {}
-                    outcome => break outcome.ok()?.ok()?,
-                }
-            }
-            if theirs.latest_epoch().number == self.begun {
-                return Some(0);
-            }
-            Some(timeout(patience, client.height()).await.ok().and_then(Result::ok).unwrap_or(0))
-        });
+        let answers =
+            config.endpoints()?.into_iter().map(|source| sources::begun_at(&epochs, source, patience));
         let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build()?;
-        let height = runtime.block_on(join_all(answers)).into_iter().flatten().max();
+        // The caller may be inside a runtime of its own.
+        let answers = std::thread::scope(|scope| scope.spawn(|| runtime.block_on(join_all(answers))).join());
+        let begun =
+            answers.unwrap_or_else(|panic| std::panic::resume_unwind(panic)).into_iter().flatten().max();
         // A name that is slow to resolve must not hold up the start.
         runtime.shutdown_background();
-        self.has_answer |= height.is_some() || epochs.rival().is_some();
         if let Some(rival) = epochs.rival() {
             self.conflict = Some(format!(
                 "the sources prove two different changes to epoch {}, so retired keys have forged one. Ask another operator for \
@@ -162,13 +145,12 @@ impl Bearings {
                 rival.change.epoch
             ));
         } else if self.adopt(&theirs) {
-            let announcer = theirs.latest_epoch().number.saturating_sub(1);
-            self.begun = self.begun.max(announcer).max(theirs.epoch_at_height(height.unwrap_or(0)).number);
+            self.begun = self.begun.max(begun.unwrap_or(0));
         } else {
             self.conflict =
                 Some(format!("the data folder has other changes of committee than the sources. {MISLED}"));
         }
-        Ok(())
+        Ok(begun.is_some() || epochs.rival().is_some())
     }
 
     /// Says whether the epochs of `other` fit ours.

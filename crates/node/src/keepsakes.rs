@@ -26,10 +26,12 @@ impl Keepsakes {
     pub(crate) fn new(chain: &Arc<Chain>, keys: &ValidatorKeys, anchors: &Path, config: &Config) -> Self {
         let id = Hash::of(&[b"tidewater/keepsakes", &chain.id().0, &keys.link_secret()]);
         let id = const_hex::encode(&id.0[..8]);
+        // The package lets a validator write only there.
+        let for_notes = config.key.with_file_name("voted");
+        let key = if for_notes.is_dir() { for_notes.join("key") } else { config.key.clone() };
         Self {
             chain: chain.clone(),
-            votes: [&config.key, &config.data_dir]
-                .map(|it| it.with_file_name(format!(".tidewater-voted-{id}"))),
+            votes: [&key, &config.data_dir].map(|it| it.with_file_name(format!(".tidewater-voted-{id}"))),
             epochs: anchors.join(format!("epochs-{id}")),
             has_noted_vote: false,
             noted_epoch: 0,

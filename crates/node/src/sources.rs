@@ -7,30 +7,35 @@ use std::time::Duration;
 
 use anyhow::Result;
 use futures_util::future::join_all;
-use tidewater_chain::{Chain, EpochError, ProposalError, ValidatorId, VoteKey};
-use tidewater_client::{Client, Endpoint, Error, Fault, Timing, within};
+use tidewater_chain::{Chain, EpochError, EpochNumber, ProposalError, ValidatorId, VoteKey};
+use tidewater_client::{Client, Endpoint, Epochs, Error, Fault, Timing, within};
 use tidewater_validator::Halt;
-use tokio::time::sleep;
+use tokio::time::{sleep, timeout};
 
 use crate::Config;
 
 /// The activation delay is at least twice as long.
 const POLL_SLOTS: u32 = 8;
 
-pub(crate) struct Sources(Client, Vec<Endpoint>);
+pub(crate) struct Sources {
+    client: Client,
+    epochs: Arc<Epochs>,
+    nodes: Vec<Endpoint>,
+}
 
 impl Sources {
     pub(crate) fn new(chain: &Arc<Chain>, config: &Config) -> Result<Self> {
         chain.outlive_rivals();
-        Ok(Self(Client::new(chain.clone(), config.endpoints()?), config.endpoints()?))
+        let (epochs, nodes) = (Arc::new(Epochs::new(chain.clone())), config.endpoints()?);
+        Ok(Self { client: Client::with_epochs(epochs.clone(), nodes.clone()), epochs, nodes })
     }
 
     /// Blocks until an epoch has `key`, and gives its index. Tells `report` each new reason to wait.
     pub(crate) fn await_admission(&self, key: &VoteKey, report: impl Fn(&str)) -> Result<ValidatorId> {
-        let (chain, mut reported) = (self.0.chain(), String::new());
+        let (chain, mut reported) = (self.epochs.chain(), String::new());
         tokio::runtime::Builder::new_current_thread().enable_all().build()?.block_on(async {
             loop {
-                let fetched = self.0.sync_epochs().await;
+                let fetched = self.client.sync_epochs().await;
                 if let Some(me) = chain.validator_with(key) {
                     return Ok(me);
                 }
@@ -55,7 +60,7 @@ impl Sources {
         loop {
             sleep(self.interval()).await;
             if is_lost().await
-                && let Err(error) = self.0.sync_epochs().await
+                && let Err(error) = self.client.sync_epochs().await
             {
                 if let Some(halt) = self.halt_for(&error).await {
                     return halt;
@@ -67,13 +72,31 @@ impl Sources {
         }
     }
 
+    /// Never returns. Asks again and again for as long as the validator `is_lost`, and otherwise now and then, for it may be
+    /// healthy on a false chain. Tells `on_begun` of each later epoch that has begun.
+    pub(crate) async fn watch(&self, is_lost: impl AsyncFn() -> bool, on_begun: impl Fn(EpochNumber)) {
+        let (chain, mut known) = (self.epochs.chain(), 0);
+        let rounds = chain.activation_delay().div_ceil(4 * u64::from(POLL_SLOTS));
+        for round in (0..rounds).cycle() {
+            if round == 0 || is_lost().await {
+                let ask = |source| begun_at(&self.epochs, source, Timing::of(chain).objection_wait());
+                let begun = join_all(self.nodes.iter().cloned().map(ask)).await.into_iter().flatten().max();
+                if let Some(begun) = begun.filter(|&it| it > known) {
+                    known = begun;
+                    on_begun(begun);
+                }
+            }
+            sleep(self.interval()).await;
+        }
+    }
+
     /// Only the next change counts. Retired keys can prove a rival of a past one, and must not be able to stop us.
     async fn halt_for(&self, error: &Error) -> Option<Halt> {
         let Error::Unanswered(faults) = error else { return None };
         faults.iter().find(|(_, fault)| matches!(fault, Fault::NewProtocol(_)))?;
-        let (chain, next) = (self.0.chain(), self.0.chain().latest_epoch().number + 1);
+        let (chain, next) = (self.client.chain(), self.client.chain().latest_epoch().number + 1);
         let pages =
-            join_all(self.1.iter().map(|it| within(Timing::of(chain).request, it.epochs(next)))).await;
+            join_all(self.nodes.iter().map(|it| within(Timing::of(chain).request, it.epochs(next)))).await;
         let proofs = pages.into_iter().filter_map(|page| page.ok()?.proofs.into_iter().next());
         let mut checked = proofs.filter(|it| it.change.epoch == next).map(|it| chain.check_change(it, chain));
         checked
@@ -82,8 +105,27 @@ impl Sources {
     }
 
     fn interval(&self) -> Duration {
-        self.0.chain().slot_time() * POLL_SLOTS
+        self.epochs.chain().slot_time() * POLL_SLOTS
     }
+}
+
+/// Gives `epochs` those that `source` has, and returns the latest that it proves to have begun. Each step has this `patience`.
+pub(crate) async fn begun_at(
+    epochs: &Arc<Epochs>,
+    source: Endpoint,
+    patience: Duration,
+) -> Option<EpochNumber> {
+    let (chain, client) = (epochs.chain(), Client::with_epochs(epochs.clone(), vec![source.clone()]));
+    let height = timeout(patience, source.status()).await.ok()?.ok()?.height;
+    // One that answers may have many changes to send.
+    timeout(patience * 8, client.sync_epochs()).await.ok()?.ok()?;
+    let announcer = chain.latest_epoch().number.saturating_sub(1);
+    if chain.epoch_at_height(height).number > announcer
+        && let Ok(Ok(Some(proof))) = timeout(patience, client.proof(height)).await
+    {
+        return Some(chain.epoch_at(proof.header.slot).number.max(announcer));
+    }
+    Some(announcer)
 }
 
 #[tokio::test]
@@ -113,7 +155,7 @@ async fn a_later_protocol_from_a_source_stops_a_validator_unless_retired_keys_pr
     assert_eq!(halt, Ok(Halt::NewProtocol(1)));
 
     test.change(set(PROTOCOL));
-    let error = sources.0.sync_epochs().await.unwrap_err();
+    let error = sources.client.sync_epochs().await.unwrap_err();
     assert!(error.to_string().contains("upgrade this program"), "{error}");
     assert_eq!(sources.halt_for(&error).await, None);
 }

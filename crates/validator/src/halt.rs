@@ -42,7 +42,7 @@ impl fmt::Display for Halt {
             Self::Disputed(peer) => write!(
                 f,
                 "validator {peer} tells of other changes of committee than this one was shown, and retired keys can forge those. \
-                 Name present members' APIs under `sources` in the config, and start again"
+                 In the config, name present members' APIs under `sources`, and set `trusted_hash` to the present epoch's hash"
             ),
             Self::NewProtocol(epoch) => write!(
                 f,

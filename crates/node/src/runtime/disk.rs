@@ -24,6 +24,8 @@ const MAX_ROUND_BYTES: usize = 32 << 20;
 pub(super) enum Task {
     Write(Record),
     Sync(u64),
+    /// To be done once all that has been written is durable.
+    AfterSync(Box<dyn FnOnce() + Send>),
     /// The ledger as of the last final block written.
     Checkpoint(Snapshot),
     DropBelow(Height),
@@ -128,6 +130,7 @@ impl Writer<'_> {
                     }
                 }
                 Task::DropBelow(height) => self.log.drop_below(height)?,
+                Task::AfterSync(work) => self.log.sync().map(|()| work())?,
                 Task::Sync(number) => sync = Some(number),
                 Task::Checkpoint(snapshot) if self.log.wants_checkpoint() => self.log.checkpoint(snapshot),
                 // The core saw the same request twice.

@@ -49,9 +49,9 @@ impl Tally {
         Ok(Self { dir: dir.into(), prefix, counts })
     }
 
-    /// Whether the very file has come further than it `says`.
+    /// Whether the very file has come further in the same log than it `says`. Release 0.2.0 may have moved it on to another.
     pub(super) fn belies(&self, says: Count) -> bool {
-        self.counts.iter().any(|it| it.file == says.file && !it.leads_to(says))
+        self.counts.iter().any(|it| *it != says && says.leads_to(*it))
     }
 
     /// To be called before the anchor says `next`.

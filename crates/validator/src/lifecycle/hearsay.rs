@@ -1,26 +1,44 @@
-//! What peers say of the epochs, for a validator that has no log and nobody else to ask.
+//! What peers say of the epochs, for a validator that has no log and no trusted hash.
 //!
 //! Retired keys can prove a history of their own, and it cannot tell which of two is true. So it hears all the peers that it knows
 //! before it follows any, and goes on only if they all tell of the same one.
 
 use std::collections::BTreeMap;
 
-use tidewater_chain::{EpochNumber, Hash, ValidatorId};
+use tidewater_chain::{Committee, EpochNumber, Hash, ValidatorId};
 
+use super::Calls;
 use crate::context::Context;
 use crate::peers::Peers;
+use crate::{EpochMessage, Message};
 
 #[derive(Debug)]
 pub(super) struct Hearsay {
     /// The latest epoch that was known at the start.
     pub(super) known: EpochNumber,
     claims: BTreeMap<ValidatorId, (EpochNumber, Hash)>,
+    calls: Calls,
 }
 
 impl Hearsay {
-    pub(super) fn new(cx: &Context) -> Self {
+    pub(super) fn new(cx: &Context, committee: &Committee) -> Self {
         let known = cx.chain.latest_epoch().number;
-        Self { known, claims: BTreeMap::new() }
+        Self {
+            known,
+            claims: BTreeMap::new(),
+            calls: Calls::new(cx.me, committee.size().max(usize::from(cx.me) + 1)),
+        }
+    }
+
+    /// Peers tell of their epochs unasked only if we seem to lack some. Nothing is sent on a chain that has had no change.
+    pub(super) fn ask(&mut self, cx: &mut Context, committee: &Committee) {
+        let is_wanted = |id| self.known > 0 && committee.contains(id) && !self.claims.contains_key(&id);
+        for peer in self.calls.next(cx.now, cx.timing.hello_interval, is_wanted) {
+            cx.effects.send(
+                peer,
+                Message::Epoch(EpochMessage::Status { known: 0, hash: cx.chain.id(), active: 0 }),
+            );
+        }
     }
 
     pub(super) fn on_status(&mut self, peer: ValidatorId, latest: EpochNumber, hash: Hash) {

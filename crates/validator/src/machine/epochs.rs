@@ -108,7 +108,7 @@ impl Validator {
     /// Hands a message to the epoch that it is of, if its sender has a say in that.
     pub(super) fn sort_message(&mut self, from: ValidatorId, message: Message) {
         if let Message::Epoch(crate::EpochMessage::Status { known, hash, .. }) = message {
-            self.lifecycle.on_status(&self.cx, from, known, hash);
+            self.lifecycle.on_status(from, known, hash);
         }
         if self.lifecycle.shuns(&self.cx, from, &message) {
             return;

@@ -37,10 +37,18 @@ fn stands_until(chain: &mut Chain, mut ends: impl FnMut(&mut Chain) -> bool) {
 }
 
 #[track_caller]
-fn waits_for_the_true_chain(mut chain: Chain, hash: &str) {
-    let began = std::time::Instant::now();
+fn starts_and_stands(chain: &mut Chain) {
     chain.start(VICTIM..HONEST);
-    stands_until(&mut chain, |_| began.elapsed().as_secs() >= 5);
+    eventually("its start", || {
+        ["started", "Waiting"].iter().any(|it| chain.folder.read("1.log").contains(it))
+    });
+    let began = std::time::Instant::now();
+    stands_until(chain, |_| began.elapsed().as_secs() >= 5);
+}
+
+#[track_caller]
+fn waits_for_the_true_chain(mut chain: Chain, hash: &str) {
+    starts_and_stands(&mut chain);
     chain.signal(HONEST, rustix::process::Signal::CONT);
     chain.votes_in(1, [VICTIM, HONEST]);
     assert_eq!(chain.status(VICTIM)["epoch_hash"], hash);
@@ -52,36 +60,90 @@ fn a_machine_remembers_which_keys_have_retired_when_its_disk_is_lost() {
     waits_for_the_true_chain(chain, &hash);
 }
 
-#[test]
-fn a_new_machine_waits_for_its_sources() {
-    let (chain, hash) = beside_a_false_chain();
+/// The honest member is the victim's source, but the two have no version of the links in common.
+fn reach_only_as_a_source(chain: &mut Chain) {
+    chain.running.remove(&HONEST);
+    chain.set(HONEST, "link_versions = [4, 4]");
+    chain.start(HONEST..3);
+    chain.votes_in(1, [HONEST]);
+}
+
+fn name_the_source(chain: &Chain, source: u16) {
     chain.replace_machine(VICTIM);
-    chain.set(VICTIM, &format!("sources = ['127.0.0.1:{}']", chain.port(HONEST)));
-    waits_for_the_true_chain(chain, &hash);
+    chain.set(VICTIM, &format!("sources = ['127.0.0.1:{}']\nlink_versions = [5, 5]", chain.port(source)));
 }
 
 #[test]
-fn a_new_machine_that_is_shown_two_histories_stops_until_a_trusted_hash_decides() {
+fn a_new_machine_asks_its_sources_before_its_peers() {
+    let (mut chain, _) = beside_a_false_chain();
+    name_the_source(&chain, HONEST);
+    reach_only_as_a_source(&mut chain);
+    starts_and_stands(&mut chain);
+}
+
+#[test]
+fn a_dead_source_holds_up_no_start_and_ends_a_false_chain_once_it_is_back() {
+    let (mut chain, _) = beside_a_false_chain();
+    name_the_source(&chain, HONEST);
+    chain.kill(HONEST..3);
+    chain.start(VICTIM..HONEST);
+    eventually("it serves", || chain.status(VICTIM)["serving"] == true);
+    chain.freeze(RETIRED);
+    reach_only_as_a_source(&mut chain);
+    eventually("it stops serving", || chain.status(VICTIM)["serving"] == false);
+}
+
+#[test]
+fn a_trusted_hash_guards_a_log_that_ends_before_the_boundary() {
+    let mut chain = Chain::founded(&[12, 1, 3], 0, "");
+    chain.propose("--remove v0", 0..3);
+    let hash = chain.folder.json(&chain.enactment())["hash"].clone();
+    eventually("it knows the change", || {
+        chain.status(VICTIM)["boundary_height"].is_u64() || chain.status(VICTIM)["epoch"] == 1
+    });
+    chain.kill(0..3);
+    chain.set(VICTIM, &format!("trusted_hash = {hash}"));
+    chain.start(RETIRED..VICTIM);
+    starts_and_stands(&mut chain);
+}
+
+#[test]
+fn a_retired_source_does_not_outweigh_an_honest_peer() {
+    let (mut chain, _) = beside_a_forged_change();
+    name_the_source(&chain, RETIRED);
+    stops_for(&mut chain, "set `trusted_hash`");
+}
+
+fn beside_a_forged_change() -> (Chain, String) {
     let (mut chain, hash) = beside_a_false_chain();
     let frozen = chain.running.remove(&HONEST).unwrap();
     chain.propose("--remove v2", 0..2);
     chain.enact();
     chain.running.insert(HONEST, frozen);
     chain.votes_in(1, [RETIRED]);
-    chain.replace_machine(VICTIM);
     chain.signal(HONEST, rustix::process::Signal::CONT);
     chain.votes_in(1, [HONEST]);
-    let stops_for = |chain: &mut Chain, advice| {
-        chain.start(VICTIM..HONEST);
-        stands_until(chain, |it| it.running.get_mut(&VICTIM).unwrap().0.try_wait().unwrap().is_some());
-        assert!(chain.folder.read("1.log").contains(advice));
-    };
+    (chain, hash)
+}
+
+#[track_caller]
+fn stops_for(chain: &mut Chain, advice: &str) {
+    chain.start(VICTIM..HONEST);
+    stands_until(chain, |it| it.running.get_mut(&VICTIM).unwrap().0.try_wait().unwrap().is_some());
+    assert!(chain.folder.read("1.log").contains(advice));
+}
+
+#[test]
+fn a_new_machine_that_is_shown_two_histories_stops_until_a_trusted_hash_decides() {
+    let (mut chain, hash) = beside_a_forged_change();
+    chain.replace_machine(VICTIM);
     stops_for(&mut chain, "under `sources`");
     stops_for(&mut chain, "an earlier start has stopped");
 
+    chain.each(VICTIM..HONEST, "rm -r v#/data");
     let [liar, honest] = [RETIRED, HONEST].map(|id| chain.port(id));
     chain.set(VICTIM, &format!("sources = ['127.0.0.1:{liar}', '127.0.0.1:{honest}']"));
-    stops_for(&mut chain, "set `trusted_hash`");
+    stops_for(&mut chain, "the sources prove two different changes");
     chain.freeze(HONEST);
     chain.each(VICTIM..HONEST, "rm -r v#/data");
     chain.set(VICTIM, &format!("trusted_hash = '{hash}'"));

@@ -3,7 +3,7 @@
 use rustix::process::Signal;
 
 use super::chain::{Chain, Noted};
-use crate::common::eventually;
+use crate::common::{Folder, eventually, free_ports};
 
 /// All run for a while on other machines, and then go back to the folders that they left. `leave` and `come_back` are what
 /// happens to the anchor at `{}` on the first machine.
@@ -136,4 +136,25 @@ fn a_folder_from_another_machine_is_confirmed_only_once_that_is_said_to_have_bee
     chain.start(0..1);
     chain.await_operators(0..1);
     chain.confirm(0..1);
+}
+
+#[test]
+fn a_devnet_goes_on_under_another_host_name() {
+    let (folder, port) = (Folder::new(), free_ports(4));
+    assert!(folder.devnet(1, port).0.stop(Signal::TERM));
+    folder.lose_anchor(0);
+    folder.write("validator-0/data/machine", "elsewhere");
+    let _devnet = folder.devnet(1, port);
+    eventually("its log is trusted", || folder.read("validator-0/data/machine") != "elsewhere");
+}
+
+/// The package lets a validator write nowhere else beside its key.
+#[test]
+fn the_note_of_a_vote_goes_into_a_folder_for_it_beside_the_key() {
+    let mut chain = Chain::prepare(1);
+    chain.each(0..1, "mkdir v#/voted");
+    chain.launch();
+    assert!(chain.running.remove(&0).unwrap().stop(Signal::TERM));
+    chain.replace_machine(0);
+    chain.folder.fails(&Chain::on(0, "init"), &["has voted on this chain"]);
 }
