@@ -12,3 +12,7 @@
 
 **What cannot be mended.** Payments still stop. [To drop on less than 80%](bug-33-disks-fill.md#what-stays-open) can lose blocks, and every safe rule keeps more, so it only puts the day off. `blocks_are_dropped_while_just_over_a_fifth_is_silent` is expected to fail.
 A disk that anything else fills still stops its validator with an error.
+
+**Found later,** by a model that tested this fix and wrote none of it. A validator that took no transfers said `busy` even to one that was final. It now judges each, and turns away only new ones. No test in CI covers that.
+
+**Still open,** from the same tester. If the absent are removed instead of returning, the hand-over fills the disks with new shares before the boundary. The fix to try is to hand over the oldest volume first, and to drop as it goes. `removing_the_absent_lets_blocks_go_…` is expected to fail.

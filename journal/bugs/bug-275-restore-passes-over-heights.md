@@ -16,3 +16,4 @@
 
 **The fix broke `--heights 1-TIP`,** which the promise check's scenario `restore` found. It gave status 1 for the latest blocks, whose volume had not ended. We had taken "not archived" for "left out", and had not played that scenario.
 Those blocks are now brought too, and take the place of a damaged copy in the log. Only a block that does not come fails the run. Test: `restore_takes_the_heights_of_a_volume_that_has_not_ended`.
+That in turn gave status 0 for a block above the tip of a validator that was cut off, as a model that tested it found. The block had only been handed over. The run now fails unless the validator's log reaches the last height.

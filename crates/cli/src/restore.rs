@@ -11,7 +11,9 @@ use serde_json::json;
 use tidewater_api::Code;
 use tidewater_chain::Height;
 use tidewater_client::{Client, Endpoint, ProvenBlock, within};
-use tidewater_node::{Config, awaited_block, cut_off_blocks, restore_block, restore_epoch, wanted_blocks};
+use tidewater_node::{
+    Config, awaited_block, cut_off_blocks, restore_block, restore_epoch, stored_height, wanted_blocks,
+};
 use tokio::task::spawn_blocking;
 
 use crate::connection::UrlParser;
@@ -99,8 +101,16 @@ impl Restore {
         }
         // No volume has ended around these yet. They are brought all the same, for the log's copies may be damaged.
         if self.heights.is_some() {
-            let (brought, failure) = restore_blocks(&client, &data_dir, &mut (next..=last), 1, out).await?;
-            (restored, next, first_failure) = (restored + brought, next + brought, failure);
+            // It may trail the node at which its operator saw the last height.
+            if stored_height(&data_dir)? < last {
+                tokio::time::sleep(PAUSE).await;
+            }
+            let tip = stored_height(&data_dir)?;
+            let (brought, failure) =
+                restore_blocks(&client, &data_dir, &mut (next..=last.min(tip)), 1, out).await?;
+            let beyond = (tip < last).then(|| anyhow!("the validator's chain ends at height {tip}"));
+            (restored, next, first_failure) =
+                (restored + brought, (next + brought).min(tip + 1), failure.or(beyond));
         }
         let (archived, restored) = (restored, restored + (rejoined.end - rejoined.start));
         if let Some(failure) = first_failure {

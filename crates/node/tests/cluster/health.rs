@@ -109,12 +109,6 @@ async fn far_behind_it_gives_what_it_holds_and_nothing_that_may_be_out_of_date()
         TransferStatus::Final { .. }
     ));
     assert_eq!(cluster.get(0, "/v1/blocks/1").await.0.status(), 200);
-    // It may not know yet how far behind it is.
-    let ahead = format!("/v1/blocks/{}", height + 9);
-    let passed_on = async { while cluster.get(0, &ahead).await.0.status() != 200 {} };
-    tokio::time::timeout(std::time::Duration::from_secs(60), passed_on)
-        .await
-        .expect("it passes on no later block");
     let unsent = cluster.transfer(0, 1, 1).await.id(&cluster.test.chain.id());
     for path in [
         format!("/v1/transfers/{unsent}"),
@@ -124,6 +118,12 @@ async fn far_behind_it_gives_what_it_holds_and_nothing_that_may_be_out_of_date()
     ] {
         assert_eq!(cluster.get(0, &path).await.code(), Code::CatchingUp, "{path}");
     }
+    // It may not know yet how far behind it is.
+    let ahead = format!("/v1/blocks/{}", height + 9);
+    let passed_on = async { while cluster.get(0, &ahead).await.0.status() != 200 {} };
+    tokio::time::timeout(std::time::Duration::from_secs(60), passed_on)
+        .await
+        .expect("it passes on no later block");
 }
 
 #[tokio::test]

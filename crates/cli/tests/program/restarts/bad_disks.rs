@@ -49,10 +49,7 @@ fn one_that_has_lost_its_disk_gives_the_blocks_that_it_has_fetched_in_a_stall() 
     chain.each(0..1, "rm -r v#/data/*");
     chain.start(0..1);
     eventually("it has a block", || chain.status(0)["height"].as_u64() >= Some(1));
-    assert!(
-        !chain.get(0, "/v1/blocks/1").contains("catching_up"),
-        "it withholds a final block that it holds"
-    );
+    assert!(chain.get(0, "/v1/blocks/1").contains("finality"), "it withholds a final block that it holds");
     assert!(chain.get(0, "/v1/blocks/1000000").contains("catching_up"), "it says how far the chain has come");
 }
 

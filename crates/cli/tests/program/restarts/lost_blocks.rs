@@ -133,6 +133,8 @@ fn restore_takes_the_heights_of_a_volume_that_has_not_ended() {
     };
     let restore = format!("restore --from 127.0.0.1:{} --heights 1-{tip}", chain.port(0));
     assert_eq!(chain.folder.json(&Chain::on(0, &restore))["restored_blocks"], tip);
+    let beyond = format!("restore --from 127.0.0.1:{} --heights {}", chain.port(0), tip + 2);
+    chain.folder.fails(&Chain::on(0, &beyond), &[&format!("the validator's chain ends at height {tip}")]);
 }
 
 #[test]
