@@ -434,9 +434,16 @@ The first 47 are numbered by their harm, worst first. Those that are still open 
 - [217. After a restart of all, old blocks were sought among keys that were long gone](bugs/bug-217-blocks-sought-among-the-departed.md)
 - [218. A key voted twice after a move, a copy, a second `init` or a rollback](bugs/bug-218-a-key-votes-twice.md)
 - [219. Retired keys led a validator with an empty disk onto a false chain](bugs/bug-219-retired-keys-mislead-a-validator.md)
+- [220. The scrub fell behind, and never read whole blocks](bugs/bug-220-scrub-falls-behind.md)
+- [221. 221, seed 3002060. One liar held up the archive's hand-over for good](bugs/bug-221-liar-holds-up-a-hand-over.md)
 - [221. A chain that needed its newcomers stood for good after a restart of all](bugs/bug-221-snapshots-only-in-memory.md)
 - [222. One that restarted as an epoch began voted before it had caught up](bugs/bug-222-votes-before-the-boundary-block.md)
+- [223. One reboot near a change made the chain wait for `confirm`](bugs/bug-223-reboot-near-a-change.md)
+- [224. A hung disk ended its validator, and every disk filled](bugs/bug-224-hung-and-full-disks.md)
+- [225. A change that a build could not decode was taken for a forgery](bugs/bug-225-unreadable-change.md)
 - [226. Liars kept a last copy from coming back, and a pause remade an epoch](bugs/bug-226-liars-and-pauses-hold-up-shares.md)
+- [227. A start with no checkpoint replays the whole log](bugs/bug-227-start-replays-the-log.md)
+- [228. Restored blocks lack their one-round certificate](bugs/bug-228-restored-without-one-round.md)
 - [229. The error of a final change that could not be applied was dropped](bugs/bug-229-swallowed-error-at-a-change.md)
 - [230. A payout whose journal was lost paid everything again](bugs/bug-230-lost-journal-pays-again.md)
 - [231. Last month's journal called this month's payout paid](bugs/bug-231-last-months-journal.md)
@@ -498,6 +505,8 @@ The first 47 are numbered by their harm, worst first. Those that are still open 
 - [289. Calls outlasted their timeouts, and ignored an abort](bugs/bug-289-timeouts.md)
 - [290. On long slots, barriers failed with no fault](bugs/bug-290-barriers-on-long-slots.md)
 - [291. One liar ended `provenBalance`, and an honest node was called a liar](bugs/bug-291-liar-ends-balance.md)
+- [294. Running nodes refused final blocks](bugs/bug-294-final-blocks-refused.md)
+- [295. A follower had 100 ms for its second source, and a stall hid `pending`](bugs/bug-295-two-regressions-in-look-ups.md)
 - [299. A validator's state passed its bound as a long stretch became final](bugs/bug-299-state-past-its-bound.md)
 - [301. Installing the package ended a validator that ran by hand](bugs/bug-301-package-ends-a-validator.md)
 - [302. `enact` waited for ever at a validator that leaves](bugs/bug-302-enact-waits-at-a-leaver.md)
@@ -509,6 +518,8 @@ The first 47 are numbered by their harm, worst first. Those that are still open 
 - [308. The clients differed in small ways](bugs/bug-308-clients-differ.md)
 - [309. A validator that started on a full disk could not be confirmed](bugs/bug-309-no-socket-after-a-full-disk.md)
 - [310. The documents contradicted each other in 20 places](bugs/bug-310-documents-disagree.md)
+- [311. Fault tests were loosened after they failed](bugs/bug-311-loosened-tests.md)
+- [312. The simulator did not draw what broke the real chain](bugs/bug-312-seeds-without-upheavals.md)
 - [320. A follower ended when it mended a block of over 26,214 transfers](bugs/bug-320-mending-a-large-block.md)
 - [321. A burst of full blocks stopped a follower on a thin line](bugs/bug-321-burst-on-a-thin-line.md)
 - [322. `follow --from-snapshot` never started on a thin line](bugs/bug-322-snapshot-on-a-thin-line.md)
@@ -526,9 +537,11 @@ The first 47 are numbered by their harm, worst first. Those that are still open 
 - [334. `balance --min-height 0` fails at a node that restarted in a stall](bugs/bug-334-old-balance-after-a-restart.md)
 - [335. A leaver's index is given away while it hands over](bugs/bug-335-leaver-loses-its-index.md)
 - [336. A message that was too large for the webhook was posted for ever](bugs/bug-336-webhook-too-large.md)
+- [337. `restore` waited for ever](bugs/bug-337-restore-waits-for-ever.md)
 - [339. `tidewater epochs` hung beside a running devnet](bugs/bug-339-epochs-waits-for-a-devnet.md)
 - [340. Four alerts fired at every newcomer](bugs/bug-340-alerts-at-a-newcomer.md)
 - [341. Operators' commands misled at a follower](bugs/bug-341-commands-at-a-follower.md)
+- [342. `restore` could not cross a change that the validator did not know](bugs/bug-342-restore-stops-at-a-change.md)
 - [344. Two damaged transfers cost a validator its log](bugs/bug-344-two-transfers-cost-the-log.md)
 - [345. After a leap, one flipped bit cost a validator its log](bugs/bug-345-one-bit-after-a-leap.md)
 - [346. A damaged transfer at the log's end needed `confirm`](bugs/bug-346-last-transfer-needs-confirm.md)

@@ -123,4 +123,4 @@ Hundreds who take turns have not been measured.
 To wait for none of them, every stripe would have to be fetched one and a half times, which costs more than they do.
 
 A cell that rots while the validator runs counts as sound until it is next read. No fix can close that, for only a read shows it, and a faster scrub would only shorten it.
-`one_whose_cell_rots_while_it_runs_is_not_whole` is expected to fail.
+Its test was deleted, and [the tests of bug 202](bug-311-loosened-tests.md) have taken its place.
