@@ -11,3 +11,5 @@
 **The test.** `half_of_the_sources_cannot_lower_a_barrier_while_the_rest_are_cut_off`, `…_or_once_it_refuses` and `an_empty_disk_does_not_serve_on_the_word_of_half_of_its_sources` failed before. Three older tests that served on one source of two have got a third, and a fourth waits only for the blocks.
 
 **The cost.** A follower with an even number of sources needs one more: both of two, and three of four. It still fetches blocks from one. Two followers that each name one validator and the other never serve.
+
+**Tested again.** A model that wrote none of it saw `tidewater status` blame the chain at a follower that had lost its majority. It now gives the count.

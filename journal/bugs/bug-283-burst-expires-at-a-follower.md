@@ -11,3 +11,5 @@
 **The test.** `a_burst_that_the_chain_has_room_for_…` and `a_transfer_that_a_source_calls_busy_…` failed before.
 
 **The cost.** While sources are busy, they check more signatures of transfers that they then turn away.
+
+**Tested again.** A model that wrote none of it cut off two of five sources, and 6,247 to 7,048 expired. The early tries counted as turns, so cut-off sources soon kept a transfer for 32 blocks. Now they are extra, and pass over sources that trail. The test has that case too.

@@ -11,3 +11,5 @@
 **The test.** `payments_that_wait_for_a_node_stay_within_…` failed before. It now has 100 payments, where it had 20.
 
 **The cost.** A payment can be up to 2 s later after an outage. Over about a hundred separate programs at one address can still pass the limit.
+
+**Tested again.** A model that wrote none of it was shut out for good by 30 new sales a second, with no retries at all. We had paced only retries, and had made a status that does not serve cost its connection. Now one URL may cost 60 connections in vain, and then 20 a second. Beyond that a bad connection is kept, and while connections fail, a request fails unsent. `calls_that_fail_at_once_…` failed before.

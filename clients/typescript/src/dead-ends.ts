@@ -2,7 +2,7 @@
 // gives it away.
 
 import { Deadline } from "./deadline.js";
-import { Problem, Unanswered } from "./errors.js";
+import { DECLINES, hasCode, Problem, Unanswered } from "./errors.js";
 import { REFUSALS } from "./failover.js";
 import { Api } from "./http.js";
 import type { Tip } from "./tip.js";
@@ -53,22 +53,30 @@ export function offerUntilRefused<T>(
 ): Promise<T> {
   const { validators } = tip;
   const { till, patienceMs } = validators.options;
-  const offerAgain = async (refusal: unknown, signal: AbortSignal) => {
-    if (!(refusal instanceof Unanswered)) throw refusal;
+  let [barrier, least] = [undefined as Promise<void> | undefined, undefined as number | undefined];
+  const passBarrier = async (signal?: AbortSignal) => {
     // In a stall none passes, and the refusal stands.
     const wait = new Deadline(3 * patienceMs, signal);
     const pass = async (api: Api) => tip.proveAt(api, await tip.barrier(api));
     await Promise.allSettled([validators.quietFork().ask(pass, wait.signal)]);
     wait.abort();
-    const { floor } = tip;
+    least = tip.floor;
+  };
+  const question = async (api: Api): Promise<T> => {
+    if (least !== undefined) return offer(api, least);
     try {
-      return await validators.ask((api) => offer(api, floor), signal, till ? [...HOPEFUL, ...REFUSALS] : HOPEFUL);
-    } catch (error) {
-      throw error instanceof Unanswered ? new Unanswered(new Map([...refusal.failures, ...error.failures])) : error;
+      return await offer(api);
+    } catch (refusal) {
+      if (!hasCode(refusal, DECLINES)) throw refusal;
+      barrier ??= passBarrier(api.signal);
+      if (till) throw refusal;
+      doubted.set(api.url, refusal as Problem);
+      return barrier.then(() => offer(api, least));
     }
   };
-  return validators.inTime(
-    (signal) => validators.ask(offer, signal, HOPEFUL).catch((refusal) => offerAgain(refusal, signal)),
-    signal,
-  );
+  // If time runs out meanwhile, the first refusals are the last that was heard.
+  const doubted = new Map<string, Error>();
+  return validators.ask(question, signal, till ? [...HOPEFUL, ...REFUSALS] : HOPEFUL).catch((error) => {
+    throw error instanceof Unanswered ? new Unanswered(new Map([...doubted, ...error.failures])) : error;
+  });
 }

@@ -6,7 +6,7 @@ import { test, type TestContext } from "node:test";
 import { setTimeout as sleep } from "node:timers/promises";
 import { Client } from "../src/index.js";
 import { serve } from "./harness.js";
-import { balancer, chain, nodeAt, PAID_AT, receipt, transfer, type Node } from "./nodes.js";
+import { balancer, chain, frozen, nodeAt, PAID_AT, receipt, transfer, type Node } from "./nodes.js";
 
 const LIMIT = { timeout: 40_000 };
 const lines = (...events: object[]) => events.map((event) => `${JSON.stringify(event)}\n`).join("");
@@ -56,4 +56,25 @@ test("what has been signed is sent while the caller is busy with an outcome", LI
     while (node.transfers < signed) await sleep(10, undefined, { signal: context.signal });
   }
   assert.equal(paid, 12);
+});
+
+test("a till goes on offering while no barrier passes", LIMIT, async (context) => {
+  let offers = 0;
+  const node: Node = (url, request) => {
+    if (request.method === "GET") return frozen(url, request);
+    return offers++ ? nodeAt(60)(url, request) : [422, { code: "insufficient_funds" }];
+  };
+  const till = new Client(chain, [await balancer(context, [node])], { till: true, patienceMs: 60_000 });
+  assert.deepEqual(await till.submit(transfer, context.signal), receipt);
+});
+
+test("a refusal does not wait twice for a node that has failed", LIMIT, async (context) => {
+  let offers = 0;
+  const refusing: Node = (url, request) =>
+    request.method === "POST" ? [422, { code: "insufficient_funds" }] : nodeAt(60)(url, request);
+  const failing: Node = () => (offers++, [422, { code: "bad_signature" }]);
+  const urls = await Promise.all([refusing, failing].map((node) => balancer(context, [node])));
+  const client = new Client(chain, urls, { patienceMs: 60_000 });
+  await assert.rejects(client.submit(transfer, context.signal), { name: "Unanswered" });
+  assert.equal(offers, 1);
 });

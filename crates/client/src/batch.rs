@@ -28,6 +28,8 @@ struct Progress {
     settled: HashMap<TransferId, Outcome>,
     /// The last validator to decline each, and its reason.
     declined: HashMap<TransferId, (String, Code)>,
+    /// The places of the validators that have begun to answer an offer.
+    answering: BTreeSet<usize>,
 }
 
 impl Progress {
@@ -35,6 +37,14 @@ impl Progress {
         if self.open.remove(&id).is_some() {
             self.settled.insert(id, outcome);
         }
+    }
+
+    /// Whether to stop asking: some validator declines all that is open, and no other is seen to hold it.
+    fn is_refused(&self, heard: &BTreeMap<usize, Fault>) -> bool {
+        let holds = |(place, fault): (_, &Fault)| {
+            *fault == Fault::Absent || (*fault == Fault::TimedOut && self.answering.contains(place))
+        };
+        crate::submit::is_refusal(heard) && !heard.iter().any(holds)
     }
 
     /// Why a validator that has answered every line has left some open. `codes` are its answers.
@@ -71,7 +81,7 @@ impl Client {
         let offer = |validator, least| self.offer(validator, least, &progress);
         tokio::select! {
             biased;
-            _ = self.offer_until_refused(&timing, offer, &heard, is_refusal) => {}
+            _ = self.offer_until_refused(&timing, offer, &heard, |heard| progress.lock().is_refused(heard)) => {}
             () = expiry => {}
             () = sleep(self.timing.submit) => {}
         }
@@ -103,6 +113,7 @@ impl Client {
         // A copy is costly, but a till's transfers would expire before a silent node is given up.
         let open = || validator.open_batch(&sent);
         let (mut events, mut link) = if self.at_till { self.hedge(open).await } else { open().await }?;
+        progress.lock().answering.extend(self.roster.place_of(validator));
         let mut heartbeats = Heartbeats::new(validator, self.timing.patience);
         let (mut receipts, mut codes) = (Receipts::new(self.verifier.clone()), HashMap::new());
         let (client, mut is_surveyed) = (self.for_stream(), false);
@@ -194,10 +205,4 @@ impl Client {
             settled.extend(expired.map(|(id, _)| (id, Err(Error::Expired(expires)))));
         }
     }
-}
-
-/// Whether to stop asking: some validator declines all that is open, and no other may be holding it.
-fn is_refusal(heard: &BTreeMap<usize, Fault>) -> bool {
-    let may_hold = |fault: &Fault| matches!(fault, Fault::TimedOut | Fault::Absent);
-    crate::submit::is_refusal(heard) && !heard.values().any(may_hold)
 }

@@ -79,7 +79,7 @@ impl Roster {
         Self { preferred: self.place_of(validator).unwrap_or(self.preferred()).into(), ..self.fork() }
     }
 
-    fn place_of(&self, validator: &Endpoint) -> Option<usize> {
+    pub(crate) fn place_of(&self, validator: &Endpoint) -> Option<usize> {
         self.endpoints.iter().position(|it| it == validator)
     }
 

@@ -3,7 +3,7 @@
 use std::convert::Infallible;
 use std::net::IpAddr;
 use std::sync::{Arc, LazyLock};
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use bytes::Bytes;
 use http_body_util::combinators::BoxBody;
@@ -14,6 +14,7 @@ use hyper_rustls::HttpsConnector;
 use hyper_util::client::legacy::Client;
 use hyper_util::client::legacy::connect::{CaptureConnection, HttpConnector, HttpInfo, capture_connection};
 use hyper_util::rt::{TokioExecutor, TokioTimer};
+use parking_lot::Mutex;
 use rustls::{ClientConfig, RootCertStore};
 
 use crate::Fault;
@@ -24,6 +25,11 @@ const CONNECT_TIMEOUT: Duration = Duration::from_secs(8);
 
 /// A connection is dropped when idle for this long, before the validator would close it under a request.
 const IDLE_CONNECTION: Duration = Duration::from_secs(60);
+
+/// A proxy shuts out an address that opens too many connections, and counts those that it rejects. So one URL may cost so many
+/// in vain at once, and then one in each interval.
+const MOST_LOSSES: u32 = 60;
+const LOSS_INTERVAL: Duration = Duration::from_millis(50);
 
 /// Trusts the system's certificates, or those that `SSL_CERT_FILE` names. They are read once, and only if needed.
 static SYSTEM_TRUST: LazyLock<Arc<ClientConfig>> = LazyLock::new(|| {
@@ -39,6 +45,31 @@ pub(crate) type Outgoing = BoxBody<Bytes, Infallible>;
 pub(crate) struct Pool {
     http: Client<HttpsConnector<HttpConnector<Resolver>>, Outgoing>,
     resolver: Resolver,
+    losses: Arc<Mutex<Losses>>,
+}
+
+/// The connections that have been abandoned, or have failed.
+#[derive(Debug, Default)]
+struct Losses {
+    /// When those so far will have had their intervals.
+    repaid_at: Option<Instant>,
+    /// Why the last request got no response, unless one has come since.
+    failure: Option<Fault>,
+}
+
+impl Losses {
+    fn allow_one(&mut self) -> bool {
+        let now = Instant::now();
+        let repaid_at = self.repaid_at.unwrap_or(now).max(now) + LOSS_INTERVAL;
+        let is_allowed = repaid_at <= now + LOSS_INTERVAL * MOST_LOSSES;
+        self.repaid_at = is_allowed.then_some(repaid_at).or(self.repaid_at);
+        is_allowed
+    }
+
+    /// While requests fail, one beyond the limit fails alike, and is not sent.
+    fn admit(&mut self) -> Result<(), Fault> {
+        self.failure.clone().filter(|_| !self.allow_one()).map_or(Ok(()), Err)
+    }
 }
 
 impl Pool {
@@ -54,7 +85,7 @@ impl Pool {
             .pool_timer(TokioTimer::new())
             .pool_idle_timeout(IDLE_CONNECTION)
             .build((tcp, trust).into());
-        Self { http, resolver }
+        Self { http, resolver, losses: Arc::default() }
     }
 
     /// A connection that brings a server's error is abandoned.
@@ -67,9 +98,18 @@ impl Pool {
             .headers_mut()
             .insert(USER_AGENT, HeaderValue::from_static(concat!("tidewater/", env!("CARGO_PKG_VERSION"))));
         let connection = capture_connection(&mut request);
-        let response = self.http.request(request).await.map_err(Fault::unreachable)?;
+        self.losses.lock().admit()?;
+        let response = self.http.request(request).await.map_err(Fault::unreachable);
+        self.losses.lock().failure = response.as_ref().err().cloned();
+        let response = response?;
         let peer = response.extensions().get::<HttpInfo>().map(|ends| ends.remote_addr().ip());
-        let mut link = Link { connection, peer, resolver: self.resolver.clone(), is_abandoned: false };
+        let mut link = Link {
+            connection,
+            peer,
+            resolver: self.resolver.clone(),
+            losses: self.losses.clone(),
+            is_abandoned: false,
+        };
         if response.status().is_server_error() {
             link.abandon();
         }
@@ -82,14 +122,17 @@ pub(crate) struct Link {
     connection: CaptureConnection,
     peer: Option<IpAddr>,
     resolver: Resolver,
+    losses: Arc<Mutex<Losses>>,
     is_abandoned: bool,
 }
 
 impl Link {
-    /// It is not used again, for a new one may lead to another node.
+    /// Within the limit on losses it is not used again, for a new one may lead to another node.
     pub(crate) fn abandon(&mut self) {
         self.is_abandoned = true;
-        self.connection.connection_metadata().iter().for_each(|it| it.poison());
+        if self.losses.lock().allow_one() {
+            self.connection.connection_metadata().iter().for_each(|it| it.poison());
+        }
     }
 }
 

@@ -134,7 +134,8 @@ impl Follower {
         let (halt, (stop, stopped)) = (Arc::<Halt>::default(), oneshot::channel::<()>());
         let mut threads = Threads { handle: handle.clone(), stop: Some(stop), running: Vec::new() };
         threads.running.push(halt.spawn("core", move || core.run(inputs))?);
-        threads.running.push(halt.spawn("sources", move || work.until(questions, stopped))?);
+        let stored = archive.clone();
+        threads.running.push(halt.spawn("sources", move || work.until(stored, questions, stopped))?);
         let (blocks, backend) = (archive.clone(), handle.clone());
         threads
             .running

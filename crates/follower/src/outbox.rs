@@ -33,7 +33,8 @@ struct Pending {
     sends: usize,
     /// The height at which it goes to the next source.
     due: Height,
-    /// Whether that source says that it has not taken it.
+    /// The last to be sent it of the sources that do not trail, and whether that says that it has not taken it.
+    likeliest: SourceId,
     is_turned_away: bool,
 }
 
@@ -64,15 +65,25 @@ impl Links {
         self.all_up_from(first).min_by_key(|&it| self.0[it].height + PATIENCE_BLOCKS <= height)
     }
 
+    /// An extra try, which leaves the turns of [`Self::send`] as they are.
+    fn retry(&mut self, pending: &mut Pending, height: Height) {
+        if let Some(source) = self.likeliest_from(pending.likeliest + 1, height) {
+            self.0[source].outgoing.push(pending.transfer);
+            (pending.likeliest, pending.is_turned_away) = (source, false);
+        }
+    }
+
     /// With no link up, the transfer stays due.
     ///
     /// A source that trails is passed over only in the first round, for it may be the only honest one.
     fn send(&mut self, pending: &mut Pending, first: SourceId, height: Height) {
-        pending.is_turned_away = false;
         let round = pending.sends / self.0.len();
         let source = if round == 0 { self.likeliest_from(first, height) } else { self.up_from(first) };
         let Some(source) = source else { return pending.due = height };
         self.0[source].outgoing.push(pending.transfer);
+        if self.likeliest_from(source, height) == Some(source) {
+            (pending.likeliest, pending.is_turned_away) = (source, false);
+        }
         let life = pending.transfer.payment.expires.saturating_sub(height);
         pending.due = height
             + match life < 2 * PATIENCE_BLOCKS {
@@ -132,6 +143,7 @@ impl Outbox {
                     source: self.preferred,
                     sends: 0,
                     due: height,
+                    likeliest: self.preferred,
                     is_turned_away: false,
                 };
                 self.links.send(&mut pending, self.preferred, height);
@@ -162,15 +174,15 @@ impl Outbox {
 
     pub(crate) fn on_turned_away(&mut self, source: SourceId, ids: &[TransferId]) {
         for id in ids {
-            self.pending.entry(*id).and_modify(|it| it.is_turned_away |= it.source == source);
+            self.pending.entry(*id).and_modify(|it| it.is_turned_away |= it.likeliest == source);
         }
     }
 
-    /// Makes as many of those that were turned away due as blocks have room for, those that expire soonest first.
+    /// Sends as many of those that were turned away as blocks have room for, those that expire soonest first.
     fn hasten_retries(&mut self, height: Height) {
         let mut waiting = Vec::from_iter(self.pending.values_mut().filter(|it| it.is_turned_away));
         waiting.sort_by_key(|it| it.transfer.payment.expires);
-        waiting.into_iter().take(mem::take(&mut self.retries)).for_each(|it| it.due = height);
+        waiting.into_iter().take(mem::take(&mut self.retries)).for_each(|it| self.links.retry(it, height));
     }
 
     pub(crate) fn on_final(&mut self, block: &Block) {
@@ -184,7 +196,6 @@ impl Outbox {
     pub(crate) fn review(&mut self, ledger: &Ledger) -> Vec<(TransferId, Admission)> {
         let (height, in_use) =
             (ledger.tip().height, self.links.likeliest_from(self.preferred, ledger.tip().height));
-        self.hasten_retries(height);
         let (mut expired, mut unpayable) = (Vec::new(), Vec::new());
         for (id, pending) in &mut self.pending {
             let payment = pending.transfer.payment;
@@ -210,6 +221,7 @@ impl Outbox {
             }
         }
         expired.iter().chain(unpayable.iter().map(|(id, _)| id)).for_each(|id| self.remove(id));
+        self.hasten_retries(height);
         unpayable
     }
 
@@ -343,13 +355,14 @@ mod tests {
     }
 
     /// How many expire of a burst that fills 120 blocks and lives for 150. Each source has `room` for so many, and calls the rest busy.
-    fn expired_of_a_burst(room: usize) -> usize {
+    /// All but the first few, which are `well`, are cut off.
+    fn expired_of_a_burst(room: usize, well: usize) -> usize {
         const BLOCK: usize = 5;
         let (mut rig, mut queues) = (Rig::new(4), vec![Vec::new(); 4]);
         let (id, mut unpaid) = (rig.test.chain.id(), 120 * BLOCK);
         (0..unpaid).for_each(|it| assert_eq!(rig.submit_until(it as u128, 150), Admission::Pending));
         for slot in 1..=150 {
-            for (source, mut sent) in Vec::from_iter(rig.outbox.take_outgoing()) {
+            for (source, mut sent) in Vec::from_iter(rig.outbox.take_outgoing().filter(|it| it.0 < well)) {
                 sent.retain(|it| !queues.iter().any(|queue| queue.contains(it)));
                 queues[source].extend(sent);
                 let busy = Vec::from_iter(queues[source].iter().skip(room).map(|it: &Transfer| it.id(&id)));
@@ -362,7 +375,7 @@ mod tests {
             unpaid -= block.body().ids().len();
             rig.ledger.finalize(&block).unwrap();
             rig.outbox.on_final(&block);
-            (0..4).for_each(|source| rig.outbox.on_height(source, slot));
+            (0..well).for_each(|source| rig.outbox.on_height(source, slot));
             assert!(rig.outbox.review(&rig.ledger).is_empty());
         }
         unpaid
@@ -370,7 +383,11 @@ mod tests {
 
     #[test]
     fn a_burst_that_the_chain_has_room_for_is_paid_though_sources_are_busy() {
-        assert_eq!(expired_of_a_burst(usize::MAX), 0);
-        assert_eq!(expired_of_a_burst(30), 0, "transfers expire beside empty blocks");
+        assert_eq!(expired_of_a_burst(usize::MAX, 4), 0);
+        assert_eq!(
+            [4, 2].map(|well| expired_of_a_burst(30, well)),
+            [0; 2],
+            "transfers expire beside empty blocks"
+        );
     }
 }

@@ -66,3 +66,34 @@ async fn the_proof_of_an_expiry_does_not_wait_at_a_node_that_is_cut_off() {
     let outcome = beside_a_node_that_waits().await.submit(&CHAIN.transfer(0, 1, 1, 0, HEIGHT)).await;
     assert_eq!(outcome, Err(Error::Expired(HEIGHT)));
 }
+
+#[tokio::test]
+async fn calls_that_fail_at_once_stay_within_the_proxys_limit_on_connections() {
+    let listener = tokio::net::TcpListener::bind("127.0.0.1:0").await.unwrap();
+    let rejecting = listener.local_addr().unwrap().to_string().parse().unwrap();
+    let rejections = Arc::new(AtomicUsize::new(0));
+    let count = rejections.clone();
+    tokio::spawn(async move {
+        while let Ok(_rejected) = listener.accept().await {
+            count.fetch_add(1, Relaxed);
+        }
+    });
+    for (client, connections) in
+        [counted().await, (Client::new(Arc::clone(&CHAIN.chain), vec![rejecting]), rejections)]
+    {
+        let began = std::time::Instant::now();
+        for _ in 0..500 {
+            client.height().await.unwrap_err();
+        }
+        assert!(connections.load(Relaxed) as u64 <= 100 + 25 * began.elapsed().as_secs(), "{connections:?}");
+    }
+}
+
+#[tokio::test]
+#[should_panic(expected = "the stale refusal is believed")]
+async fn a_refusal_is_not_believed_though_every_barrier_goes_to_the_node_that_is_cut_off() {
+    let stale = Conduct { refusal: Some(Code::InsufficientFunds), ..cut_off() };
+    let client = patient(balanced_by_connection(&[stale, stale, stale, stale, live()]).await);
+    let outcome = client.submit(&paid(2, 1)).await;
+    assert!(!outcome.is_err_and(|it| it.heard(Code::InsufficientFunds)), "the stale refusal is believed");
+}

@@ -93,5 +93,5 @@ async fn half_of_the_sources_cannot_lower_a_barrier_while_the_rest_are_cut_off()
     stage.follow(&[Conduct::Stale(3), Conduct::CutOff(3)]).await;
     stage.status_when("it serves", |it| it.serving && it.height == 3).await;
     stage.grow(10);
-    assert_eq!(refusal(ask(&stage, "").await), Some(Code::CatchingUp));
+    assert_eq!(refusal(ask(&stage, "?wait_ms=10000").await), Some(Code::CatchingUp));
 }

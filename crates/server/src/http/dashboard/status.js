@@ -98,7 +98,7 @@ function judgeFollower({ sources, serving, healthy, slot, finalized_slot, since_
   if (healthy) return [lies.length ? "slow" : "good", "Healthy", hears, ...lies];
   if (finalized_slot > slot) return ["slow", "Catching up", `It has slot ${number(slot)} of ${number(finalized_slot)}.`, hears, ...lies];
   if (!serving) return ["slow", "Catching up", "It waits for a majority of its sources to say how far the chain has come.", hears, ...lies];
-  return ["bad", "Stalled, or cut off", `Its last block came ${duration(since_final_ms)} ago. If that is recent, its statements are behind.`, hears, ...lies];
+  return ["bad", "Stalled, or cut off", `Its last block came ${duration(since_final_ms)} ago. If that is recent, it lacks a majority of its sources, or its statements are behind.`, hears, ...lies];
 }
 
 function explainStall({ stall, total_stake }) {
