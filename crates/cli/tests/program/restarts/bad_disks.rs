@@ -72,17 +72,17 @@ fn a_line_whose_block_is_lost_does_not_have_the_sound_lines_beside_it_rejected()
     use std::io::Write;
     let chain = Chain::launched(1);
     let (lost, height) = pay_and_follow(&chain, 0);
-    let Signature(signature) = serde_json::from_value(lost["transfer"]["signature"].clone()).unwrap();
-    damage(&chain, "v0/data", &signature);
+    let transfer: tidewater_chain::Transfer = serde_json::from_value(lost["transfer"].clone()).unwrap();
+    damage(&chain, "v0/data", &transfer.to_bytes());
     chain.each(0..1, "rm paid.json");
     let (sound, _) = pay_and_follow(&chain, 0);
     eventually("it is not in memory", || chain.height(0) > Some(height + 30));
 
-    let lines = format!("{}\n{}\n", lost["transfer"], sound["transfer"]);
+    let lines = format!("{}\n{}\n", lost["transfer"], sound["transfer"]).repeat(20);
     let request =
         format!("POST /v1/transfers/stream HTTP/1.0\r\ncontent-length: {}\r\n\r\n{lines}", lines.len());
     let mut stream = std::net::TcpStream::connect(("127.0.0.1", chain.port(0))).unwrap();
     stream.write_all(request.as_bytes()).unwrap();
     let answer = std::io::read_to_string(stream).unwrap();
-    assert!(answer.contains(r#""type":"final""#), "{answer}");
+    assert_eq!(answer.matches(r#""type":"final""#).count(), 20, "{answer}");
 }
