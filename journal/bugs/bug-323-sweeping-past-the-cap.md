@@ -15,4 +15,7 @@
 
 That would have taken protocol 3. It would have protected no chain until that chain enacted it, and would then have shut out every released client. A withheld vote is always safe, and needs neither.
 
+**Honest leaders.** A model that tested that, and wrote none of it, emptied an account while the fee account was swept to it, and 40 of 100 slots were skipped. A window's first block is tried on an ancestor, where the sweep was sound. Before votes were withheld, the same race passed the cap.
+Under a cap, the fee account's transfers now wait for the window's second block, which costs them a slot. `under_a_cap_the_fee_account_pays_only_in_…` tests that.
+
 **What remains.** While validators of 0.2.0 and liars have a fifth of the stake together, such a block can pass. While they have less, a leader of 0.2.0 that includes the transfer loses the rest of its window, until the transfer expires.

@@ -14,4 +14,6 @@
 Now what is read within 2 s after a silence of three slots is dated at that silence's start. Votes and certificates each have their own silences. `a_node_that_was_paused_shows_no_new_vote_of_a_dead_validator` was expected to fail, and passes.
 The cost: for those 2 s a live validator's last vote is shown as too old, and in a stall by up to about 3 s.
 
+A second pause used those 2 s up, as another model that tested it found. Most of a pause no longer counts: `a_second_pause_does_not_make_…`.
+
 To date a vote by its slot was the other way. But skipped slots have no fixed length, and blocks' dates leap after a stall.

@@ -26,8 +26,12 @@ struct Dater {
 
 impl Dater {
     fn date(&mut self, now: Instant, slot_time: Duration) -> Instant {
-        let since = self.last_read.replace(now).filter(|&it| now > it + slot_time * SILENT_SLOTS);
-        self.silences.extend(since.map(|since| (since, now)));
+        let least = slot_time * SILENT_SLOTS;
+        if let Some(since) = self.last_read.replace(now).filter(|&it| now > it + least) {
+            // No backlog is read in a second pause.
+            self.silences.iter_mut().for_each(|(_, ended)| *ended += now - since - least);
+            self.silences.push_back((since, now));
+        }
         self.silences.retain(|&(_, ended)| now < ended + BACKLOG_TIME);
         self.silences.front().map_or(now, |&(since, _)| since)
     }
@@ -168,4 +172,11 @@ fn what_a_silence_has_held_up_is_dated_before_it_and_later_votes_are_not() {
     }
     (272..=290).for_each(|tenths| attendance.on_votes([0], at(tenths)));
     assert_eq!([0, 1, 2].map(|id| attendance.records()[id].voted_at), [290, 0, 0].map(|it| Some(at(it))));
+}
+
+#[test]
+fn a_second_pause_does_not_make_the_backlog_of_the_first_new() {
+    let (mut dater, start) = (Dater::default(), Instant::now());
+    let dates = [0, 12, 15].map(|it| dater.date(start + Duration::from_secs(it), Duration::from_millis(400)));
+    assert_eq!(dates, [start; 3]);
 }

@@ -229,7 +229,8 @@ impl Leader {
     /// Follows our last slice with the window's next block, if it has one (Algorithm 3, lines 14 to 16). There is no
     /// `closed` block if the slot is no longer live.
     pub(crate) fn go_on(&mut self, cx: &mut Context, peers: &Peers, closed: Option<&Block>, shape: Shape) {
-        let (Some(builder), Some(block)) = (self.builder.take(), closed) else { return };
+        let (Some(mut builder), Some(block)) = (self.builder.take(), closed) else { return };
+        builder.give_back_deferred(&mut self.intake);
         cx.effects.note(Note::Closed(block.id()));
         cx.effects.count(Counter::BlockBytes, block.body().ids().len() * TRANSFER_BYTES);
         let next = (builder.slot() + 1, Footing::Ready(block.id()));

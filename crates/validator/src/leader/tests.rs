@@ -234,3 +234,29 @@ fn nothing_is_taken_for_a_window_that_we_have_given_up() {
     });
     assert_eq!(expected, [Some(Window(ours)), None]);
 }
+
+#[test]
+fn under_a_cap_the_fee_account_pays_only_in_a_block_that_was_tried_on_its_parent() {
+    use tidewater_chain::{Chain, Header, Parameter};
+
+    let mut test = TestChain::new(&[1; 5]);
+    let mut genesis = test.chain.genesis().clone();
+    let fee_account = tidewater_chain::testing::account_key(0).address();
+    (genesis.protocol, genesis.settings) =
+        (2, vec![Parameter::FeeAccount(fee_account), Parameter::MaxAccounts(1 << 20)]);
+    test.chain = Chain::reopen(genesis).unwrap().into();
+    let (me, chain_id) = (test.chain.leader(1), test.chain.id());
+    let transfers = [0, 1].map(|sender| test.transfer(sender, 2, 5, 0, 9));
+    let mut bench = Bench::of(test, me);
+    let mut ours = Leader::new(&bench.cx, &bench.committee, 1, 0, &Recovered::default());
+    ours.expect_transfers(&bench.cx, view!(bench));
+    let (cx, footing) = (&mut bench.cx, Footing::Above(Header::GENESIS.id(&chain_id), None));
+    ours.builder = Some(Builder::new(1, footing, cx.now + cx.timing.slot, cx.timing, &cx.tuning));
+    ours.on_own(
+        cx,
+        transfers.map(|transfer| Forwarded { forwarder: me, id: transfer.id(&chain_id), transfer }).into(),
+    );
+    let mut first = First(bench, ours);
+    let blocks = [(); 2].map(|()| first.next_block(Some(1)).unwrap().body().transfers().to_vec());
+    assert_eq!(blocks, [[transfers[1]], [transfers[0]]]);
+}
