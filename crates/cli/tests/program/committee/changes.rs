@@ -216,7 +216,7 @@ fn restore_brings_a_change_that_the_validator_does_not_know_and_the_blocks_after
     let boundary = chain.enact();
     eventually("it has crossed", || chain.height(2) > Some(boundary + 4));
     chain.kill(0..2);
-    chain.each(0..1, "rm -r v#/data/*");
+    chain.replace_machine(0);
     chain.start(0..1);
     eventually("it answers", || chain.height(0).is_some());
 
