@@ -43,8 +43,9 @@ pub(super) struct CongestionWindow {
     slot: Duration,
     capacity: f64,
     growth: f64,
-    /// The limit during congestion or a stall. Afterwards it doubles with each final block, as in a slow start.
+    /// The limit during congestion, and that after a stall or a restart. Each then doubles with every final block.
     brake: f64,
+    slow_start: f64,
     /// The mean size of the blocks that became final without congestion, and how many it has counted. No cut goes below it,
     /// so false alarms do not add up.
     usual: f64,
@@ -61,7 +62,8 @@ impl CongestionWindow {
             slot,
             capacity: f64::INFINITY,
             growth: GROWTH[1],
-            brake: last_block.map_or(f64::INFINITY, |size| LEAST_CAPACITY.max(size.into())),
+            brake: f64::INFINITY,
+            slow_start: last_block.map_or(f64::INFINITY, |size| LEAST_CAPACITY.max(size.into())),
             usual: 0.0,
             counted: 0.0,
             congested_at: None,
@@ -91,7 +93,7 @@ impl CongestionWindow {
 
     /// To be called in each slot of a stall, whatever its cause.
     pub(super) fn on_stall(&mut self) {
-        self.brake = self.brake.min((self.brake / 2.0).min(self.usual).max(LEAST_CAPACITY));
+        self.slow_start = self.slow_start.min((self.slow_start / 2.0).min(self.usual).max(LEAST_CAPACITY));
     }
 
     /// A block of so many `transfers` is final, on a chain whose limit is `full`.
@@ -102,7 +104,7 @@ impl CongestionWindow {
             self.usual += (f64::from(transfers) - self.usual) / self.counted;
         }
         if self.release_brake(now, full) {
-            self.brake = f64::INFINITY;
+            (self.brake, self.slow_start) = (f64::INFINITY, f64::INFINITY);
             self.capacity =
                 if self.capacity < full { self.capacity * (1.0 + self.growth) } else { f64::INFINITY };
             self.growth = (self.growth * ACCELERATION).min(GROWTH[1]);
@@ -114,9 +116,10 @@ impl CongestionWindow {
         if self.was_congested_within(now, self.slot / 2) {
             return false;
         }
-        let is_released = self.brake >= self.capacity.min(full);
+        let is_released = self.limit() >= self.capacity.min(full);
         if !is_released {
-            self.brake = (self.brake * 2.0).max(self.usual);
+            [self.brake, self.slow_start] =
+                [self.brake, self.slow_start].map(|it| (it * 2.0).max(self.usual));
         }
         is_released
     }
@@ -131,14 +134,19 @@ impl CongestionWindow {
     }
 
     pub(super) fn has_carried(&self) -> bool {
-        self.usual > 0.0 || self.brake.is_finite()
+        self.usual > 0.0 || self.brake.min(self.slow_start).is_finite()
     }
 
     pub(super) fn capacity(&self) -> f64 {
         self.capacity
     }
 
-    pub(super) fn limit(&self) -> f64 {
+    /// What leaders are told. They see a stall for themselves, and one that only we see is none.
+    pub(super) fn reported(&self) -> f64 {
         self.capacity.min(self.brake)
+    }
+
+    pub(super) fn limit(&self) -> f64 {
+        self.reported().min(self.slow_start)
     }
 }

@@ -10,6 +10,7 @@ mod clocks;
 mod comebacks;
 mod crash_loop;
 mod damaged_everywhere;
+mod deaf;
 mod divided_window;
 mod empty_after_a_partition;
 mod empty_disk;
