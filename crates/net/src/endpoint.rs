@@ -221,6 +221,11 @@ impl Endpoint {
         self.link(peer).is_ok_and(|link| link.route.is_alive(now, address))
     }
 
+    /// How many have stake now.
+    pub(crate) fn validators(&self) -> usize {
+        self.validators.load(Relaxed)
+    }
+
     /// Where the peers are.
     pub fn addresses(&self) -> Vec<SocketAddr> {
         self.each_link().filter_map(|(_, link)| link.route.address()).collect()
@@ -308,13 +313,7 @@ impl Endpoint {
     }
 
     fn step<'a>(&'a self, now: Duration, outbox: &'a mut Outbox) -> Step<'a> {
-        Step {
-            config: &self.config,
-            validators: self.validators.load(Relaxed),
-            mirror: &self.mirror,
-            now,
-            outbox,
-        }
+        Step { config: &self.config, validators: self.validators(), mirror: &self.mirror, now, outbox }
     }
 
     /// Those of retired peers are left out.

@@ -32,7 +32,8 @@ pub enum DropReason {
     QueueFull,
     /// Not sent: the link is not up.
     NoSession,
-    /// Not sent: it was for an address on our own network that does not answer, and the send buffer is half full.
+    /// Not sent: it was for an address on our own network that does not answer, and the send buffer is half full or the
+    /// peer has named too many such addresses.
     SilentNeighbour,
     /// The operating system refused a send or a receive.
     SocketError,

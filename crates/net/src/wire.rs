@@ -5,6 +5,7 @@ use std::{
     io::{self, IoSliceMut, PipeReader, PipeWriter},
     net::{IpAddr, SocketAddr, UdpSocket},
     os::fd::AsFd,
+    time::Instant,
 };
 
 use nix::{
@@ -47,8 +48,9 @@ pub trait Wire: Send + Sync {
     /// Names the validators' addresses, so that in a flood their datagrams can be kept apart from strangers'.
     fn prefer(&self, addresses: Vec<SocketAddr>);
 
-    /// Whether a datagram for `address` would take room that is short, should nobody be there.
-    fn would_clog(&self, address: SocketAddr) -> bool;
+    /// Whether a datagram for `peer`, who is one of so many `validators`, would take room that is short, should nobody be at
+    /// `address`. If not, it is taken to be sent.
+    fn would_clog(&self, peer: u16, validators: usize, address: SocketAddr) -> bool;
 
     /// Whether a datagram is sure to be taken without a wait.
     fn has_room(&self) -> bool {
@@ -219,9 +221,10 @@ impl Wire for UdpWire {
         *self.preferred.lock() = Some(addresses);
     }
 
-    fn would_clog(&self, address: SocketAddr) -> bool {
-        let is_neighbour = self.neighbours.lock().include(address.ip());
-        is_neighbour && !self.has_room()
+    fn would_clog(&self, peer: u16, validators: usize, address: SocketAddr) -> bool {
+        let (mut neighbours, machine) = (self.neighbours.lock(), address.ip());
+        neighbours.include(machine)
+            && !(self.has_room() && neighbours.try_call(Instant::now(), peer, validators, machine))
     }
 
     /// A socket is writable until half of its buffer is taken.

@@ -1,6 +1,7 @@
 //! Dead addresses on a validator's own network, for which the kernel holds datagrams while it asks who is there.
 //!
-//! The test runs again in a network namespace of its own, where 10.9.0.0/24 is such a network.
+//! The test runs again in a network namespace of its own, where 10.9.0.0/24 and fd09::/64 are such networks. Routes alone
+//! say the same of 10.8.0.0/16 and fd08::/64.
 
 #![cfg(target_os = "linux")]
 
@@ -8,7 +9,8 @@ mod common;
 mod namespace;
 
 use std::{
-    net::{SocketAddr, UdpSocket},
+    net::{IpAddr, SocketAddr, UdpSocket},
+    process::Command,
     sync::{Arc, mpsc},
     thread,
     time::Duration,
@@ -24,7 +26,8 @@ const VOTES: usize = 4000;
 const PATIENCE: Duration = Duration::from_secs(20);
 
 const SETUP: &str = "ip link set lo up && ip link add name near type veth peer name far \
-    && ip addr add 10.9.0.1/24 dev near && ip link set near up && ip link set far up";
+    && ip addr add 10.9.0.1/24 dev near && ip link set near up && ip link set far up \
+    && ip addr add fd09::1/64 dev near nodad && ip route add 10.8.0.0/16 dev near && ip route add fd08::/64 dev near";
 
 /// What validator `liar` says to the victim, to have it call `address`.
 fn introduction(victim: &Config, liar: usize) -> impl Fn(SocketAddr) -> Vec<u8> + use<> {
@@ -37,13 +40,9 @@ fn introduction(victim: &Config, liar: usize) -> impl Fn(SocketAddr) -> Vec<u8> 
     }
 }
 
-/// Each liar names 250 dead addresses, four times a second. The victim meanwhile votes, to a friend on the same network.
-#[test]
-fn liars_who_name_dead_neighbours_do_not_fill_the_send_buffer() {
-    if !namespace::is_inside(SETUP) {
-        return;
-    }
-    let wires = [(); 2].map(|()| UdpWire::bind(([0; 4], 0).into()).unwrap());
+/// The liars name one of the `dead` addresses in each millisecond. The victim meanwhile votes, to a friend on the same network.
+fn vote_while_liars_name(dead: impl Iterator<Item = IpAddr>, listen: IpAddr) {
+    let wires = [(); 2].map(|()| UdpWire::bind((listen, 0).into()).unwrap());
     let ports = wires.iter().map(|wire| ([10, 9, 0, 1], wire.local_addr().unwrap().port()));
     let addresses = Vec::from_iter(ports.chain(vec![([127, 0, 0, 1], 9); LIARS]).map(SocketAddr::from));
     let (sender, inbox) = mpsc::channel();
@@ -57,13 +56,43 @@ fn liars_who_name_dead_neighbours_do_not_fill_the_send_buffer() {
     }
     let (config, socket) = (common::config(VICTIM, &addresses), UdpSocket::bind("0.0.0.0:0").unwrap());
     let introductions = Vec::from_iter((2..2 + LIARS).map(|liar| introduction(&config, liar)));
-    for host in (2..252).cycle().take(VOTES) {
+    for host in dead.take(VOTES) {
         for introduce in &introductions {
-            socket.send_to(&introduce(([10, 9, 0, host], 8600).into()), addresses[VICTIM]).unwrap();
+            socket.send_to(&introduce((host, 8600).into()), addresses[VICTIM]).unwrap();
         }
         nodes[VICTIM].send(Recipients::One(FRIEND as u16), Priority::Urgent, vec!["vote".into()]);
         thread::sleep(Duration::from_millis(1));
     }
     let arrived = (0..VOTES).take_while(|_| inbox.recv_timeout(PATIENCE).is_ok()).count();
     assert_eq!((arrived, nodes[VICTIM].stats().dropped(DropReason::SocketError)), (VOTES, 0));
+}
+
+#[test]
+fn liars_who_name_dead_neighbours_do_not_fill_the_send_buffer() {
+    if namespace::is_inside(SETUP) {
+        vote_while_liars_name((2..252).cycle().map(|host| [10, 9, 0, host].into()), [0; 4].into());
+    }
+}
+
+/// The kernel's default of 1,024 entries is for all namespaces together, so the entries are counted, and the limit is left alone.
+fn assert_half_of_the_table_stays_free(dead: impl Fn(u16) -> IpAddr) {
+    if namespace::is_inside(SETUP) {
+        vote_while_liars_name((2..).map(dead), [0_u16; 8].into());
+        let table = Command::new("ip").arg("neighbour").output().unwrap().stdout;
+        let entries = String::from_utf8(table).unwrap().lines().count();
+        assert!((1..=512).contains(&entries), "the table has {entries} entries");
+    }
+}
+
+#[test]
+fn liars_do_not_fill_the_table_of_neighbours_on_a_network_of_ipv6() {
+    assert_half_of_the_table_stays_free(|host| [0xfd09, 0, 0, 0, 0, 0, 0, host].into());
+}
+
+#[test]
+fn liars_do_not_fill_the_table_of_neighbours_on_networks_that_only_routes_name() {
+    assert_half_of_the_table_stays_free(|host| match host.to_be_bytes() {
+        [high, low] if low % 2 == 0 => [10, 8, high, low].into(),
+        _ => [0xfd08, 0, 0, 0, 0, 0, 0, host].into(),
+    });
 }

@@ -31,7 +31,7 @@ impl Wire for Hop {
         self.socket.prefer(addresses);
     }
 
-    fn would_clog(&self, _: SocketAddr) -> bool {
+    fn would_clog(&self, _: u16, _: usize, _: SocketAddr) -> bool {
         false
     }
 

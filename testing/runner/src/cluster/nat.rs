@@ -63,8 +63,8 @@ impl Wire for Nat {
         self.mapping().outside.prefer(addresses);
     }
 
-    fn would_clog(&self, address: SocketAddr) -> bool {
-        self.mapping().outside.would_clog(address)
+    fn would_clog(&self, peer: u16, validators: usize, address: SocketAddr) -> bool {
+        self.mapping().outside.would_clog(peer, validators, address)
     }
 
     fn close(&self) {

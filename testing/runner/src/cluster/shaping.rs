@@ -203,8 +203,8 @@ impl Wire for Shaped {
         self.socket.has_room()
     }
 
-    fn would_clog(&self, address: SocketAddr) -> bool {
-        self.socket.would_clog(address)
+    fn would_clog(&self, peer: u16, validators: usize, address: SocketAddr) -> bool {
+        self.socket.would_clog(peer, validators, address)
     }
 
     fn prefer(&self, addresses: Vec<SocketAddr>) {
