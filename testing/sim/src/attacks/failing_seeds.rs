@@ -8,6 +8,14 @@ fn assert_passes(seed: u64) {
     assert_plan_passes(&Plan::draw(seed));
 }
 
+/// Each timing makes the wires a microsecond longer.
+fn assert_passes_under_timings(seed: u64, timings: u64) {
+    for extra in 0..timings {
+        let plan = Plan::draw(seed);
+        assert_plan_passes(&Plan { diameter: plan.diameter + extra, ..plan });
+    }
+}
+
 fn assert_plan_passes(plan: &Plan) {
     if let Err(Stop::Violation(check, detail)) = play(plan, false).0 {
         panic!("{check}: {detail}");
@@ -20,7 +28,6 @@ fn state_is_within_its_bound_as_a_long_stretch_before_a_boundary_becomes_final()
 }
 
 #[test]
-#[should_panic(expected = "live while slow")]
 fn timeouts_outgrow_delays_of_five_seconds_within_four_minutes() {
     assert_passes(1_736_321);
 }
@@ -28,9 +35,8 @@ fn timeouts_outgrow_delays_of_five_seconds_within_four_minutes() {
 #[test]
 #[should_panic(expected = "honest leaders: slot 84 of 4 is skipped")]
 fn an_honest_leader_keeps_its_slots_in_the_first_window_after_a_needed_witness_passes_its_fence() {
-    // About one timing in twelve shows it. These are microseconds.
-    let plan = Plan::draw(750_945);
-    assert_plan_passes(&Plan { diameter: plan.diameter + 24, ..plan });
+    // About one timing in twelve shows it.
+    assert_passes_under_timings(750_945, 128);
 }
 
 #[test]
