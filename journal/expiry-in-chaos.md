@@ -1,6 +1,6 @@
 # Why transfers expired in two seeds of chaos
 
-In the audit of `d05225b8`, 8,110 of 54,888 transfers expired in `chaos@618739`, where finality came 30 s after a heal, and 85 in `chaos@253234`. Each lives 13 blocks. Those records are gone, so we ran both again on the same product. Nothing was mended.
+In the audit of `d05225b8`, 8,110 of 54,888 transfers expired in `chaos@618739`, where finality came 30 s after a heal, and 85 in `chaos@253234`. Each lives 13 blocks. Those records are gone, so we ran both again on the same product. Nothing was mended then. [Bug 292](bugs/bug-292-backlog-expires.md) has the later trace, and the mends.
 
 | seed | cores | expired |
 |---|---|---|

@@ -277,6 +277,27 @@ fn the_backlog_of_a_longer_stall_does_not_expire_either() {
     assert_nothing_expires(long_stall(80.0));
 }
 
+/// The chain moves twice for a second and a half, and each time spends a few of the backlog's 13 blocks.
+fn stalls_in_a_row(seconds: f64) -> Scenario {
+    let mut scenario = long_stall(seconds);
+    let [cut, heal] = [0, 1].map(|place| scenario.faults[place].clone());
+    let respite = |at_s| [Timed { at_s, ..heal.clone() }, Timed { at_s: at_s + 1.5, ..cut.clone() }];
+    scenario.faults.splice(1..1, [seconds - 15.0, seconds - 5.0].into_iter().flat_map(respite));
+    scenario
+}
+
+#[test]
+fn the_backlog_of_stalls_in_a_row_does_not_expire() {
+    assert_nothing_expires(stalls_in_a_row(35.0));
+}
+
+/// A known issue.
+#[test]
+#[should_panic(expected = "transfers expired")]
+fn the_backlog_of_longer_stalls_in_a_row_does_not_expire() {
+    assert_nothing_expires(stalls_in_a_row(80.0));
+}
+
 #[test]
 fn empty_forwards_cost_a_leader_nothing() {
     let scenario = Scenario { validators: 7, seconds: 15.0, ..scenario("empty-forwards.toml") };

@@ -28,6 +28,8 @@ pub(crate) struct Forwarder {
     courier: Courier,
     /// Among how many forwarders a block is shared.
     validators: usize,
+    /// Nothing has been final for long. A leader's queue then shows no lack of room, so it turns no client away.
+    is_stalled: bool,
 }
 
 impl Forwarder {
@@ -36,6 +38,7 @@ impl Forwarder {
             outbox: Outbox::new(seed),
             courier: Courier::new(committee.size(), cx.full_block(), cx.timing, first_number),
             validators: committee.count(),
+            is_stalled: false,
         }
     }
 
@@ -94,7 +97,7 @@ impl Forwarder {
                 ledger.check_funds(payment, self.outbox.promised_by(&payment.sender))
             {
                 rejection.into()
-            } else if !self.outbox.has_room(cx.now, &payment.sender, self.courier.unsent(), sizes) {
+            } else if !self.outbox.has_room(cx.now, &payment.sender, self.held_back(), sizes) {
                 Admission::Busy { retry_after: cx.timing.slot }
             } else {
                 self.outbox.insert(*id, *transfer, height);
@@ -103,6 +106,11 @@ impl Forwarder {
             }
         };
         ids.iter().zip(transfers).zip(verdicts).map(admit).collect()
+    }
+
+    /// How many transfers wait here for want of room in blocks.
+    fn held_back(&self) -> usize {
+        if self.is_stalled { 0 } else { self.courier.unsent() }
     }
 
     /// A block of `slot` holds these transfers.
@@ -188,6 +196,10 @@ impl Forwarder {
 
     /// Sends again what was lost or left out. To be called on every tick.
     pub(crate) fn chase(&mut self, cx: &mut Context, view: View) {
+        self.is_stalled = view.consensus.progress().since_final(cx.now) >= cx.timing.stall;
+        if self.is_stalled {
+            self.outbox.on_stall();
+        }
         self.aim(cx, view);
         let mut lost = self.courier.take_lost(cx.now);
         lost.retain(|id| !self.outbox.is_seen(id));
