@@ -44,12 +44,8 @@ The test is `a_silent_node_does_not_keep_a_receipt_back_…`. The cost: a timeou
 ## One busy node of two
 
 A third model showed what the vote of a `busy` node costs with no liar. While one node of two stays `busy`, old receipts fail, a new follower stays at height 0, and a new transfer ends undecided once a change is announced. Release 0.2.0 has no such vote.
-A forger beside a busy honest node looks the same, so the vote stays. But when only busy nodes stand in the way, two things now settle it.
+A forger beside a busy honest node looks the same, so the vote stays. But when only busy nodes stand in the way, hashes now settle a past change. The source gives every header from the block up to the latest committee's first. An id is kept for every 256, so a follower walks down once, and the vote is repeated meanwhile.
+`one_busy_node_of_two_…_of_an_earlier_committee` was an expected failure. `a_forger_beside_a_busy_node_…` and a twin in TypeScript came with the fix. The cost: beside a busy node, a receipt from a day before a change takes 216,000 headers.
 
-- **A past change.** The source gives every header from the block up to the present committee's first, and their hashes must link. An id is kept for every 256, so a follower walks down once. The vote is repeated meanwhile.
-- **An announced change.** Each block takes a slot, so the committee cannot have retired before that many slots have passed since the announcement's date. No node may have said that the new epoch has begun, for retired keys can give the announcement a new date.
-
-The clock only excuses a busy node, after the full wait. We did not let it spare the vote, for a slow clock alone would then let a forger through beside honest nodes.
-
-`one_busy_node_of_two_…` was an expected failure. `a_forger_beside_a_busy_node_…`, `a_busy_node_withholds_no_block_…` and their twins in TypeScript came with the fix.
-The cost: beside a busy node, a receipt from a day before a change takes 216,000 headers. If skipped slots delay the boundary, receipts wait for it from the time at which it could first have come. A client whose clock is far behind, and whose honest nodes are all busy, can be fooled as one whose honest nodes are down can.
+**A failed attempt.** For a change that is only announced, we excused busy nodes while too few slots had passed since the announcement's date, and no node had said that the new epoch had begun. A model that wrote none of it broke that: retired keys gave the true announcement a later date, `tidewater epochs` saved it, and a later run took a forged receipt beside busy honest nodes. We took it out.
+So receipts still wait for the boundary, and `one_busy_node_of_two_…_while_a_change_is_announced` is expected to fail. One idea is untried: excuse busy nodes if the block's own node is the only one to have told of the change, for it could as well have hidden it.

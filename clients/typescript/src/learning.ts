@@ -23,8 +23,6 @@ export class Epochs {
   readonly #turns = new Map<string, Turns>();
   /** The latest epoch of which a block is proven. */
   #begun = 0;
-  /** The latest epoch that any node has said, with no proof, that it is in. */
-  #claimed = 0;
 
   constructor(
     readonly chain: Chain,
@@ -46,19 +44,6 @@ export class Epochs {
   get leastHeight(): number {
     const { epochs } = this.chain;
     return Math.max(...[epochs[this.#begun], epochs.at(-2), this.#trustedEpoch].map((it) => it?.firstHeight ?? 0));
-  }
-
-  /**
-   * The latest epoch, unless it cannot have begun: the slots since its announcement are too few by our clock, and no
-   * node has said that it has.
-   */
-  get present(): Epoch {
-    const { epochs, genesis } = this.chain;
-    const latest = epochs.at(-1)!;
-    if (!latest.proof || !("reconfiguration" in latest.proof.block)) return latest;
-    const { height, time } = latest.proof.block.reconfiguration.header;
-    const isEarly = Math.abs(Date.now() - time.unix_ms) < (latest.firstHeight - height) * genesis.parameters.slot_ms;
-    return isEarly && this.#claimed < latest.number && this.leastHeight < latest.firstHeight ? epochs.at(-2)! : latest;
   }
 
   /** Takes note of a header that is proven final. */
@@ -87,7 +72,6 @@ export class Epochs {
   /** Fetches what a node's status tells of: a later epoch, or another than the one that is known. */
   async onStatus(api: Api, status: Record<string, unknown>): Promise<void> {
     const number = u32.read(status.epoch ?? 0);
-    this.#claimed = Math.max(this.#claimed, number);
     const agrees = () => [undefined, status.epoch_hash ?? this.chain.id].includes(this.chain.epochs[number]?.hash);
     const latest = number + Number(typeof status.boundary_height === "number");
     await this.#learn(api, latest);

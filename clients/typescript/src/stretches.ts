@@ -83,7 +83,6 @@ export class Stretches {
     };
     if (await hearObjections(validators, source, vote, outages)) return;
     // Only busy nodes stand in the way. A long walk outlasts most busy spells.
-    if (signers === this.epochs.present.committee.id) return;
     const race = new Deadline(Infinity, source.signal);
     const api = validators.api(source.url, race.signal);
     const laterVote = async () => {
@@ -96,7 +95,7 @@ export class Stretches {
 
   /** Has `api` show that the first block of the present committee descends from this `header`. */
   async #link(api: Api, header: Header): Promise<void> {
-    const [{ chain }, { present }] = [this, this.epochs];
+    const [{ chain }, present] = [this, this.chain.epochs.at(-1)!];
     const isTheirs = (it: Epoch) => it.firstHeight > header.height && it.committee.id === present.committee.id;
     const top = (chain.epochs.find(isTheirs) ?? present).firstHeight;
     const walk = async () => {

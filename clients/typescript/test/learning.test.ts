@@ -216,11 +216,11 @@ test("a second client of one chain does not move the kept hash back", async (con
 });
 
 /** Looks `paid` up at a node that has these `headers`, from height 1 on, and at one that is busy. */
-async function besideBusy(context: TestContext, chain: Chain, paid: Receipt, headers: Header[], epoch = 0) {
+async function besideBusy(context: TestContext, chain: Chain, paid: Receipt, headers: Header[]) {
   const proof = headers.length ? certified(chain, headers.at(-1)!) : undefined;
   const source = await serve(context, ({ url }, response) => {
     const from = Number(new URL(url!, "http://node").searchParams.get("from"));
-    const status = { epoch, epoch_hash: chain.epochs[epoch]!.hash, status: "final", receipt: paid, proof };
+    const status = { status: "final", receipt: paid, proof };
     const lines = from ? headers.slice(from - 1).map((header) => ({ proof: { header } })) : [status];
     response.setHeader("content-type", "application/x-ndjson").end(lines.map((it) => JSON.stringify(it)).join("\n"));
   });
@@ -247,13 +247,4 @@ test("beside a busy node, hashes tell a true receipt of an earlier committee fro
     assert.rejects(besideBusy(context, chain, receipt, headers), /retired keys/),
   ]);
   assert.deepEqual(found, paid);
-});
-
-test("a busy node withholds no receipt of a committee that cannot have retired yet", async (context) => {
-  context.mock.method(Date, "now", () => proofs[0].block.reconfiguration.header.time.unix_ms + 60_000);
-  const [found] = await Promise.all([
-    besideBusy(context, contradicted().chain, receipt, []),
-    assert.rejects(besideBusy(context, contradicted().chain, receipt, [], 1), /too busy/),
-  ]);
-  assert.deepEqual(found, receipt);
 });

@@ -72,10 +72,6 @@ impl CrossCheck<'_> {
         if verdict != Err(Fault::Unconfirmed) {
             return verdict;
         }
-        let present = self.epochs.outgoing().unwrap_or(chain.latest_epoch());
-        if chain.committee(certified.slot).id() == present.committee.id() {
-            return Ok(());
-        }
         // A long walk outlasts most busy spells.
         let later_vote = async {
             while verdict == Err(Fault::Unconfirmed) {
@@ -85,7 +81,7 @@ impl CrossCheck<'_> {
             verdict
         };
         tokio::select! {
-            linked = self.link(source, proof.header, present) => linked,
+            linked = self.link(source, proof.header, chain.latest_epoch()) => linked,
             verdict = later_vote => verdict,
         }
     }

@@ -4,13 +4,12 @@ use std::collections::HashMap;
 use std::path::PathBuf;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
-use std::time::{Duration, UNIX_EPOCH};
 
 use parking_lot::Mutex;
 use tidewater_api::Status;
 use tidewater_chain::{
-    Announcement, Chain, Epoch, EpochChangeProof, EpochError, EpochNumber, EpochsFileError, FinalityProof,
-    Hash, Height, ProofError, Slot, epoch_of,
+    Chain, EpochChangeProof, EpochError, EpochNumber, EpochsFileError, FinalityProof, Hash, Height,
+    ProofError, Slot, epoch_of,
 };
 use tokio::time::timeout;
 
@@ -31,8 +30,6 @@ pub struct Epochs {
     memory: Option<Memory>,
     /// The first height of the latest epoch that is known to have begun.
     begun_at: AtomicU64,
-    /// The latest epoch that any node has said, with no proof, that it is in.
-    claimed: AtomicU64,
     /// Each node is asked by one caller at a time, and none waits for another node.
     turns: Mutex<HashMap<Arc<Location>, Arc<tokio::sync::Mutex<()>>>>,
 }
@@ -40,8 +37,8 @@ pub struct Epochs {
 impl Epochs {
     /// Goes on from what `chain` knows.
     pub fn new(chain: Arc<Chain>) -> Self {
-        let (begun_at, claimed, turns) = Default::default();
-        Self { chain, trusted: None, memory: None, begun_at, claimed, turns }
+        let (begun_at, turns) = Default::default();
+        Self { chain, trusted: None, memory: None, begun_at, turns }
     }
 
     /// Takes only changes that lead to the epoch with this `hash`, which must have begun. Keys that were retired by then can
@@ -104,19 +101,6 @@ impl Epochs {
         heights.fold(self.begun_at.load(Relaxed), Height::max)
     }
 
-    /// The epoch before the latest, if the latest cannot have begun: the slots since its announcement are too few by our clock,
-    /// and no node has said that it has.
-    pub(crate) fn outgoing(&self) -> Option<&Epoch> {
-        let latest = self.chain.latest_epoch();
-        let Announcement::Reconfiguration(announced) = &latest.proof.as_ref()?.block else { return None };
-        let slots = u32::try_from(latest.first_height - announced.header.height).ok()?;
-        let age = UNIX_EPOCH.elapsed().ok()?.abs_diff(Duration::from_millis(announced.header.time.unix_ms));
-        let is_pending = age < self.chain.slot_time() * slots
-            && self.claimed.load(Relaxed) < latest.number.into()
-            && self.least_height() < latest.first_height;
-        self.chain.epoch((latest.number - 1).into()).filter(|_| is_pending)
-    }
-
     /// The block at `height` is proven final.
     pub(crate) fn on_final(&self, height: Height) {
         let epoch = self.chain.epoch_at_height(height);
@@ -157,7 +141,6 @@ impl Epochs {
             let ours = self.chain.epoch(status.epoch.into()).map(|epoch| epoch.hash);
             ours.zip(status.epoch_hash).is_none_or(|(ours, theirs)| ours == theirs)
         };
-        self.claimed.fetch_max(status.epoch.into(), Relaxed);
         let latest = u64::from(status.epoch) + u64::from(status.boundary_height.is_some());
         self.learn(node, latest).await?.then_some(()).ok_or(Fault::CATCHING_UP)?;
         self.fetch_unless(node, true, agrees).await?;

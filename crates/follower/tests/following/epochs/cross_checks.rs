@@ -2,12 +2,12 @@
 
 use std::sync::Arc;
 use std::sync::atomic::{AtomicUsize, Ordering::SeqCst};
-use std::time::{Duration, UNIX_EPOCH};
+use std::time::Duration;
 
 use tidewater_api::Status;
-use tidewater_chain::testing::{TestChain, entry};
-use tidewater_chain::{Chain, Change, Member, ProofError, Receipt, Transfer};
-use tidewater_client::{Client, Endpoint, Epochs, Error, Fault, Timing};
+use tidewater_chain::testing::entry;
+use tidewater_chain::{Change, Member, ProofError, Receipt, Transfer};
+use tidewater_client::{Client, Endpoint, Error, Fault, Timing};
 use tidewater_follower::{Config, Follower};
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::net::{TcpListener, TcpStream};
@@ -167,32 +167,17 @@ async fn a_forger_beside_a_busy_node_cannot_tie_its_block_to_the_true_chain() {
     );
 }
 
-/// What a client makes of the last block, so long after a change was announced. A node may have said that it `has_begun`.
-async fn after_an_announcement(age: Duration, has_begun: bool) -> Result<(), Fault> {
-    let test = TestChain::new(&[1; 5]);
-    let mut genesis = test.chain.genesis().clone();
-    genesis.protocol = 2;
-    let stage = Stage::on(TestChain { chain: Chain::reopen(genesis).unwrap().into(), ..test }, 3);
-    stage.world.announced_ms.store((UNIX_EPOCH.elapsed().unwrap() - age).as_millis() as u64, SeqCst);
-    stage.world.reconfigure(Change::Admit(Member { stake: 1, entry: entry(5) }));
-    let (nodes, epochs) =
-        (beside_a_busy_node(&stage, Conduct::Honest).await, Epochs::new(stage.world.test.chain.clone()));
-    let status = Status { epoch: has_begun.into(), epoch_hash: None, ..nodes[0].status().await.unwrap() };
-    epochs.on_status(&nodes[0], &status).await.unwrap();
-    let timing = Timing { patience: Duration::from_secs(3), ..Timing::of(epochs.chain()) };
-    let client = Client::with_epochs(epochs.into(), nodes.clone()).with_timing(timing);
-    client.complete(&nodes[0], &mut stage.world.block(4).unwrap().proof).await
-}
-
+/// Retired keys that replay the time of the announcement look the same, and can give it any date.
 #[tokio::test]
-async fn a_busy_node_withholds_no_block_of_a_committee_that_cannot_have_retired_yet() {
-    let (now, hour) = (Duration::ZERO, Duration::from_secs(3_600));
-    let verdicts = tokio::join!(
-        after_an_announcement(now, false),
-        after_an_announcement(hour, false),
-        after_an_announcement(now, true)
-    );
-    assert_eq!(verdicts, (Ok(()), Err(Fault::Unconfirmed), Err(Fault::Unconfirmed)));
+#[should_panic(expected = "the busy node withholds it")]
+async fn one_busy_node_of_two_does_not_withhold_a_block_while_a_change_is_announced() {
+    let stage = founded();
+    stage.world.reconfigure(Change::Admit(Member { stake: 1, entry: entry(5) }));
+    let nodes = beside_a_busy_node(&stage, Conduct::Honest).await;
+    let mut proof = stage.world.block(4).unwrap().proof;
+    let verdict = informed(&stage, nodes.clone(), 3_000).complete(&nodes[0], &mut proof).await;
+    assert_ne!(verdict, Err(Fault::Unconfirmed), "the busy node withholds it");
+    assert_eq!(verdict, Ok(()));
 }
 
 /// An honest node beside dead ones looks the same.
