@@ -20,3 +20,4 @@ Now only a reader that asks for `undecided` gets it. It asks in `Accept`, for a 
 A single transfer gets 503 `unavailable`. A 202 would say that it is still being forwarded. A till learns the reason when it sends the transfer again.
 
 `a_stream_has_only_events_that_earlier_releases_know` and `a_single_transfer_that_was_taken_is_never_refused` were expected failures. The cost: such a reader hears of an unpayable line up to a replay window later.
+A third model found that a waiting line was never offered again, and so expired though its funds had come. It now is, every eight blocks.

@@ -110,6 +110,11 @@ impl Intake {
         }
     }
 
+    /// For transfers that have been checked, and whose clients wait whatever the verdicts.
+    pub(super) fn offer_again(&self, batch: Batch) {
+        self.node.backend.submit(self.next_ticket.fetch_add(1, Relaxed), batch);
+    }
+
     /// Those who wait for the verdicts on this batch.
     pub(super) fn redeem(&self, ticket: u64) -> Vec<Waiter> {
         self.tickets.lock().remove(&ticket).unwrap_or_default()

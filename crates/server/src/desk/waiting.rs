@@ -7,14 +7,14 @@ use std::time::{Duration, Instant};
 use foldhash::HashMap;
 use smallvec::SmallVec;
 use tidewater_api::Code;
-use tidewater_chain::{Block, Height, SharedProof, TransferId};
+use tidewater_chain::{Batch, Block, Height, SharedProof, TransferId};
 use tidewater_ledger::Rejection;
 use tidewater_validator::Admission;
 use tokio::sync::Semaphore;
 use tokio::time::{MissedTickBehavior, interval};
 
 use super::settle::settle;
-use super::{Intake, Outcome, Placed, Waiter};
+use super::{IfUnpayable, Intake, MAX_BATCH, Outcome, Placed, Waiter};
 use crate::progress::{Notice, Notices};
 use crate::service::Service;
 
@@ -26,6 +26,9 @@ const BUSY_FOR: Duration = Duration::from_millis(500);
 
 /// So many seats may be kept by transfers that are unpayable. They cost their senders nothing.
 const MOST_UNPAYABLE: usize = 16_384;
+
+/// They are offered to the machine again once in so many blocks, for their funds may have come.
+const RETRY_BLOCKS: Height = 8;
 
 struct Waiting {
     node: Arc<Service>,
@@ -54,6 +57,9 @@ pub(super) async fn serve(intake: Arc<Intake>, mut notices: Notices) {
                 Some(Notice::Final { block, proof, at }) => {
                     waiting.answer(&block, &proof, at);
                     waiting.node.registers.keep(block.header(), block.register());
+                    if waiting.height % RETRY_BLOCKS == 1 {
+                        waiting.retry_unpayable(&intake);
+                    }
                     waiting.sweep();
                 }
                 Some(Notice::Dropped(verdicts)) => waiting.dismiss(verdicts),
@@ -129,6 +135,18 @@ impl Waiting {
                 }
             }
             self.judge(leaving);
+        }
+    }
+
+    fn retry_unpayable(&self, intake: &Intake) {
+        if self.unpayable.available_permits() == MOST_UNPAYABLE {
+            return;
+        }
+        let is_held = |it: &&Waiter| matches!(it.if_unpayable, IfUnpayable::Waits(Some(_)));
+        let held = Vec::from_iter(self.pending.values().filter_map(|waiters| waiters.iter().find(is_held)));
+        for some in held.chunks(MAX_BATCH) {
+            let (ids, transfers) = some.iter().map(|it| (it.id, *it.transfer)).unzip();
+            intake.offer_again(Batch::with_ids(ids, transfers));
         }
     }
 

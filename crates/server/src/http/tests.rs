@@ -149,6 +149,7 @@ async fn a_stream_has_only_events_that_earlier_releases_know() {
     let stream = dropped(&scene, Admission::InsufficientFunds, "*/*").await;
     announce_first_block(&scene, Header::GENESIS.time);
     assert_eq!(types_in(stream).await, ["expired"]);
+    assert_eq!(scene.backend.admitted.load(SeqCst), 3, "the second line is offered again while it waits");
 }
 
 fn announce_first_block(scene: &Scene, time: BlockTime) {
