@@ -6,7 +6,7 @@ This is the validators' part of that bug.
 
 ## The kernel's table of neighbours
 
-**How it showed.** Eight keys named dead addresses on a validator's own IPv6 network, or on networks that it knew only by a route. Each probe took an entry, and the table holds 1,024 by default. Once it is full, a live neighbour cannot be added.
+**How it showed.** Eight keys named dead addresses on a validator's own IPv6 network, or on networks that it knew only by a route. Each probe took an entry: after 4 s the tests found 632 and 954, where the table holds 1,024 by default. Once it is full, a live neighbour cannot be added.
 
 **Cause.** The guard watched only the send buffer, which holds thousands of probes. And it knew a network only by an interface's address.
 

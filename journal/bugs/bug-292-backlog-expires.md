@@ -17,7 +17,7 @@ We traced each block's size, each transfer's last answer, and each validator's c
 
 **The lab's part.** In 428127 all validators restart after a stall, and so lose what they held. The lab sends again only 1,000 a second. In one run 9,762 expired while blocks of 200 had no limit, and those that we sampled had not been sent for 16 to 24 s.
 With the same faults and programs, and the Python client as the load, none of 49,500 expired. That was an earlier form of the fix. Without the fix, 1,502 did with that client.
-But the lab is only a part: in 618739 that client had 57 expire without the fix, and 6,400 and 3,934 with earlier forms of it. Those runs were not side by side.
+But the lab is only a part: in 618739 that client had 57 expire without the fix, and 6,400 and 3,934 with earlier forms of it. Those runs were not side by side. In two later pairs that were, 8,939 and 15,106 expired without the fix. With it none did in one, and the client gave no count in the other.
 
 ## Figures
 
