@@ -75,11 +75,17 @@ fn liars_who_name_dead_neighbours_do_not_fill_the_send_buffer() {
 }
 
 /// The kernel's default of 1,024 entries is for all namespaces together, so the entries are counted, and the limit is left alone.
-fn assert_half_of_the_table_stays_free(dead: impl Fn(u16) -> IpAddr) {
+fn assert_half_of_the_table_stays_free(dead: fn(u16) -> IpAddr) {
     if namespace::is_inside(SETUP) {
-        vote_while_liars_name((2..).map(dead), [0_u16; 8].into());
-        let table = Command::new("ip").arg("neighbour").output().unwrap().stdout;
-        let entries = String::from_utf8(table).unwrap().lines().count();
+        // Other namespaces can make the kernel empty it at any moment, so the most that it ever has counts.
+        let (voting, mut entries) =
+            (thread::spawn(move || vote_while_liars_name((2..).map(dead), [0_u16; 8].into())), 0);
+        while !voting.is_finished() {
+            thread::sleep(Duration::from_millis(100));
+            let table = Command::new("ip").arg("neighbour").output().unwrap().stdout;
+            entries = entries.max(String::from_utf8(table).unwrap().lines().count());
+        }
+        voting.join().unwrap();
         assert!((1..=512).contains(&entries), "the table has {entries} entries");
     }
 }

@@ -104,7 +104,10 @@ impl Bearings {
         // A newcomer has no vote before its epoch, and needs the leavers until that has begun.
         let awaited = trusted.filter(|&it| it > self.begun && (lacks_log || it > admitted));
         if let Some(epoch) = awaited {
-            tracing::info!(epoch, "it neither votes nor serves before the epoch of `trusted_hash`");
+            tracing::warn!(
+                epoch,
+                "it neither votes nor serves before the epoch of `trusted_hash`; if that has not begun, remove the setting"
+            );
         }
         let compares_histories = lacks_log && self.is_absence_long && trusted.is_none();
         Ok(Outside { absence, begun: awaited.unwrap_or(self.begun), compares_histories })
