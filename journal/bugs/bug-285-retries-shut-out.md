@@ -13,3 +13,5 @@
 **The cost.** A payment can be up to 2 s later after an outage. Over about a hundred separate programs at one address can still pass the limit.
 
 **Tested again.** A model that wrote none of it was shut out for good by 30 new sales a second, with no retries at all. We had paced only retries, and had made a status that does not serve cost its connection. Now one URL may cost 60 connections in vain, and then 20 a second. Beyond that a bad connection is kept, and while connections fail, a request fails unsent. `calls_that_fail_at_once_…` failed before.
+
+**The limit failed sound calls.** A model that tested it had 140 of 200 calls fail at a healthy node, ten seconds after one had failed. Each request was charged as a loss before it was sent. Now only a real loss is, and nothing is held back from a URL that has answered within three seconds.

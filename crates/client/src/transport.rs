@@ -55,6 +55,7 @@ struct Losses {
     repaid_at: Option<Instant>,
     /// Why the last request got no response, unless one has come since.
     failure: Option<Fault>,
+    answered_at: Option<Instant>,
 }
 
 impl Losses {
@@ -66,9 +67,19 @@ impl Losses {
         is_allowed
     }
 
-    /// While requests fail, one beyond the limit fails alike, and is not sent.
-    fn admit(&mut self) -> Result<(), Fault> {
-        self.failure.clone().filter(|_| !self.allow_one()).map_or(Ok(()), Err)
+    /// While all requests fail, and they have used up the limit, another fails alike and is not sent.
+    fn admit(&self) -> Result<(), Fault> {
+        let is_spent = self.repaid_at > Some(Instant::now() + LOSS_INTERVAL * (MOST_LOSSES - 1));
+        let is_dead = self.answered_at.is_none_or(|it| it.elapsed() > LOSS_INTERVAL * MOST_LOSSES);
+        self.failure.clone().filter(|_| is_spent && is_dead).map_or(Ok(()), Err)
+    }
+
+    fn on_outcome(&mut self, failure: Option<Fault>) {
+        match failure {
+            Some(_) => _ = self.allow_one(),
+            None => self.answered_at = Some(Instant::now()),
+        }
+        self.failure = failure;
     }
 }
 
@@ -100,7 +111,7 @@ impl Pool {
         let connection = capture_connection(&mut request);
         self.losses.lock().admit()?;
         let response = self.http.request(request).await.map_err(Fault::unreachable);
-        self.losses.lock().failure = response.as_ref().err().cloned();
+        self.losses.lock().on_outcome(response.as_ref().err().cloned());
         let response = response?;
         let peer = response.extensions().get::<HttpInfo>().map(|ends| ends.remote_addr().ip());
         let mut link = Link {
@@ -150,4 +161,15 @@ fn trusting(roots: RootCertStore) -> Arc<ClientConfig> {
     let builder = ClientConfig::builder_with_provider(rustls::crypto::ring::default_provider().into());
     let builder = builder.with_safe_default_protocol_versions().expect("ring supports the default versions");
     builder.with_root_certificates(roots).with_no_client_auth().into()
+}
+
+#[test]
+fn only_a_url_that_keeps_failing_has_requests_held_back() {
+    let mut losses = Losses::default();
+    losses.on_outcome(Some(Fault::TimedOut));
+    assert!((0..1000).all(|_| losses.admit().is_ok()));
+    losses.repaid_at = Some(Instant::now() + Duration::from_secs(3600));
+    assert_eq!(losses.admit(), Err(Fault::TimedOut));
+    [None, Some(Fault::TimedOut)].into_iter().for_each(|outcome| losses.on_outcome(outcome));
+    assert_eq!(losses.admit(), Ok(()));
 }
