@@ -496,8 +496,11 @@ The first 47 are numbered by their harm, worst first. Those that are still open 
 - [278. Readers of a large block starved each other](bugs/bug-278-large-blocks-starve-readers.md)
 - [279. TypeScript's errors showed a liar's words](bugs/bug-279-nodes-words.md)
 - [280. Half of a follower's sources could vouch for an old chain](bugs/bug-280-half-the-sources.md)
+- [281. A liar could lengthen a follower's proofs for good](bugs/bug-281-long-proofs-for-good.md)
+- [281. Lying peers could fill the table of neighbours, and have long stretches read](bugs/bug-281-neighbours-and-long-searches.md)
 - [282. A follower gave transfers to sources that were cut off](bugs/bug-282-transfers-for-cut-off-sources.md)
 - [283. A follower let a third of a burst expire beside empty blocks](bugs/bug-283-burst-expires-at-a-follower.md)
+- [284. A validator that could send and not receive held blocks to 250 transfers](bugs/bug-284-deaf-validator-shrinks-blocks.md)
 - [285. The clients' own retries shut a merchant out of the proxy](bugs/bug-285-retries-shut-out.md)
 - [286. Behind one URL, clients stayed with a dead end](bugs/bug-286-dead-ends-behind-one-url.md)
 - [287. Transfers expired in the clients' own queues](bugs/bug-287-expired-in-our-queues.md)
@@ -505,8 +508,11 @@ The first 47 are numbered by their harm, worst first. Those that are still open 
 - [289. Calls outlasted their timeouts, and ignored an abort](bugs/bug-289-timeouts.md)
 - [290. On long slots, barriers failed with no fault](bugs/bug-290-barriers-on-long-slots.md)
 - [291. One liar ended `provenBalance`, and an honest node was called a liar](bugs/bug-291-liar-ends-balance.md)
+- [292. Thousands of funded transfers expired after a stall](bugs/bug-292-backlog-expires.md)
+- [293. Funded transfers expire while blocks are certified and not final](bugs/bug-293-expiry-in-a-long-stretch.md)
 - [294. Running nodes refused final blocks](bugs/bug-294-final-blocks-refused.md)
 - [295. A follower had 100 ms for its second source, and a stall hid `pending`](bugs/bug-295-two-regressions-in-look-ups.md)
+- [297. Timeouts took minutes to outgrow a very slow network](bugs/bug-297-timeouts-grow-slowly.md)
 - [299. A validator's state passed its bound as a long stretch became final](bugs/bug-299-state-past-its-bound.md)
 - [301. Installing the package ended a validator that ran by hand](bugs/bug-301-package-ends-a-validator.md)
 - [302. `enact` waited for ever at a validator that leaves](bugs/bug-302-enact-waits-at-a-leaver.md)
@@ -538,10 +544,12 @@ The first 47 are numbered by their harm, worst first. Those that are still open 
 - [335. A leaver's index is given away while it hands over](bugs/bug-335-leaver-loses-its-index.md)
 - [336. A message that was too large for the webhook was posted for ever](bugs/bug-336-webhook-too-large.md)
 - [337. `restore` waited for ever](bugs/bug-337-restore-waits-for-ever.md)
+- [338. Declined transfers held up funded ones](bugs/bug-338-declined-hold-up-funded.md)
 - [339. `tidewater epochs` hung beside a running devnet](bugs/bug-339-epochs-waits-for-a-devnet.md)
 - [340. Four alerts fired at every newcomer](bugs/bug-340-alerts-at-a-newcomer.md)
 - [341. Operators' commands misled at a follower](bugs/bug-341-commands-at-a-follower.md)
 - [342. `restore` could not cross a change that the validator did not know](bugs/bug-342-restore-stops-at-a-change.md)
+- [343. A follower that catches up uses its address's whole share of the proxy](bugs/bug-343-follower-fills-the-proxy.md)
 - [344. Two damaged transfers cost a validator its log](bugs/bug-344-two-transfers-cost-the-log.md)
 - [345. After a leap, one flipped bit cost a validator its log](bugs/bug-345-one-bit-after-a-leap.md)
 - [346. A damaged transfer at the log's end needed `confirm`](bugs/bug-346-last-transfer-needs-confirm.md)

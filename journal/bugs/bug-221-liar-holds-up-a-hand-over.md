@@ -12,3 +12,5 @@ There the honest holders had 15%, and a liar made it 23%. It then said that its 
 **The test.** `a_liar_who_completes_a_fifth_of_the_new_committee_…` fails without it.
 
 **The cost.** Until 60% of a new committee holds a volume, leaked keys of the one before could make a newcomer keep a catalogue with fewer certificates. Before, that ended at 20%.
+
+**On a moving chain.** The leap over a block that does not come now needs the chain to stand. So a validator that the chain does not need stays behind a lost block until it lacks more than it has, as a model that tested this found. The fix to try is to drop that condition, and rely on the time that the block gets after the snapshot has come.

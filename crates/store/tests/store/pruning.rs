@@ -342,3 +342,15 @@ fn a_log_vouches_for_its_votes_though_no_checkpoint_can_be_used() {
         assert_eq!(world.open().recovered.fence, None, "it vouches for a vote that is lost");
     }
 }
+
+#[test]
+fn a_revoked_log_stays_revoked_without_its_checkpoints() {
+    let world = with_small_files(900);
+    let mut store = world.open();
+    advance_dropping(&world, &mut store, 850, 100);
+    append(&mut store, &[Record::Revocation]);
+    advance_dropping(&world, &mut store, 900, 100);
+    drop(store);
+    world.files_in("checkpoints").iter().try_for_each(fs::remove_file).unwrap();
+    assert_eq!(world.open().recovered.fence, None);
+}
