@@ -15,8 +15,9 @@ use super::without_id::Restored;
 use super::{Run, checks, is_free, is_paid, is_signed, notes, results};
 use crate::block_on;
 use crate::connection::Connection;
+use crate::dates::date;
 use crate::failure::Failure;
-use crate::output::{Output, note, progress, quote_word};
+use crate::output::{Output, progress, quote_word};
 use crate::signals::interruption;
 use crate::table::{self, Row};
 
@@ -48,8 +49,8 @@ pub(crate) struct Payout {
     /// Make every check, and neither send nor write anything
     #[arg(long)]
     dry_run: bool,
-    /// For a payout of release 0.2.0, which has no id: whether its journal was restored from a backup, or lost [default: stop if
-    /// the chain has a line that the journal calls unpaid]
+    /// For a payout that release 0.2.0 began: whether payments on the chain that equal its lines are its own [default: stop at
+    /// one that may be another's]
     #[arg(long, value_name = "ANSWER")]
     restored: Option<Restored>,
     /// How long to wait for the outcomes of each batch, or for a block [default: long enough for a batch to expire]
@@ -108,7 +109,11 @@ impl Payout {
             (AccountKey::from_seed(&seed).address(), self.inputs(out).await?);
         checks::check_rows(&rows, sender).map_err(|error| anyhow!("{}, {error}", self.file.display()))?;
         let order = Order::new(client.chain().id(), sender, &rows);
-        let plan = if names_payout { self.named_plan(order)? } else { new_plan(&client, order).await? };
+        let plan = if names_payout {
+            self.named_plan(&client, order).await?
+        } else {
+            new_plan(&client, order).await?
+        };
         let journal = match names_payout && !self.dry_run {
             true => Journal::open(&self.journal, plan, &rows),
             false => Journal::read(&self.journal, plan, rows.len()),
@@ -131,37 +136,39 @@ impl Payout {
             (true, false) => self.finish(out, &run).await,
             (true, true) => {
                 run.check_not_superseded()?;
-                if plan.id().is_none() {
-                    run.resume_without_id().await?;
-                }
                 run.catch_up().await?;
                 self.rehearse(out, &run, None).await
             }
-            (false, _) => self.rehearse(out, &run, plan.id()).await,
+            (false, _) => self.rehearse(out, &run, Some(plan.id())).await,
         }
     }
 
-    /// A journal alone names only a payout that has no id, for it may be last month's.
-    fn named_plan(&self, order: Order) -> Result<Plan> {
-        let (name, found) = (self.journal.display(), Journal::plan_in(&self.journal, &order)?);
-        let plan = match (self.id, found) {
+    /// A journal alone names no payout, for it may be last month's.
+    async fn named_plan(&self, client: &Client, order: Order) -> Result<Plan> {
+        let found = Journal::plan_in(&self.journal, &order)?;
+        let (plan, state) = match (self.id, found) {
+            (Some(id), Some(plan)) if plan.id() == id => return Ok(plan),
             (Some(id), Some(_)) => return Plan::new(order, id),
-            (Some(id), None) => return self.check_no_results().and_then(|()| Plan::new(order, id)),
-            (None, Some(plan)) => plan,
-            (None, None) => self.lost_plan(&order)?,
+            (Some(id), None) => {
+                let noted = notes::plan(&self.journal, &order).unwrap_or_default();
+                return match noted.filter(|it| it.began_without_id() && it.id() == id) {
+                    Some(plan) => Ok(plan),
+                    None => self.check_no_results().and_then(|()| Plan::new(order, id)),
+                };
+            }
+            (None, Some(plan)) => (plan, "is"),
+            (None, None) => (self.lost_plan(&order)?, "has lost its steps, and was"),
         };
-        if let Some(id) = plan.id() {
-            bail!(
-                "{name} is the journal of a payout that began at height {}. To finish that one, add `--id {id}`. A new \
-                 payout needs another folder for --journal",
-                plan.begun
-            );
-        }
-        note(&format!(
-            "{name} is the journal of a payout that release 0.2.0 began at height {}.",
-            plan.begun
-        ));
-        Ok(plan)
+        let first = client.proof(plan.begun.max(1)).await.unwrap_or_default();
+        let dated = first.map(|it| format!(", dated {}", date(it.header.time.unix_ms))).unwrap_or_default();
+        bail!(
+            "{} {state} the journal of a payout that began at height {}{dated}. This run sent nothing.\nIf that is the \
+             payout you mean, and not an earlier one of the same file, add `--id {}` to finish it. A new payout needs \
+             another folder for --journal",
+            self.journal.display(),
+            plan.begun,
+            plan.id()
+        )
     }
 
     /// In a folder with no steps, that file is the user's own, or all that is left of a payout.
@@ -177,20 +184,15 @@ impl Payout {
 
     /// The plan of a journal that has lost its steps, from its note.
     fn lost_plan(&self, order: &Order) -> Result<Plan> {
-        let (name, noted) = (self.journal.display(), notes::plan(&self.journal, order)?);
-        if let Some(plan) = noted.filter(|it| it.id().is_some() || self.restored == Some(Restored::Yes)) {
+        if let Some(plan) = notes::plan(&self.journal, order)? {
             return Ok(plan);
         }
         self.check_no_results()?;
-        ensure!(
-            noted.is_some(),
-            "a payout was begun under {name}, which has since lost its steps, and its note does not fit these lines, their \
-             order, this key or this chain.\nTo finish it, give its file as it was, with `--restored yes`, or pay only the \
-             lines that the sender's statement lacks, under a new journal. A new payout needs a new journal too."
-        );
         bail!(
-            "a payout of these lines was begun under {name}, which has since lost its steps.\nAdd `--restored yes` to pay \
-             only the lines that are not on the chain. If all are to be paid once more, add `--restored no`."
+            "a payout was begun under {}, which has since lost its steps, and its note does not fit these lines, their \
+             order, this key or this chain.\nTo finish it, give its file as it was, or pay only the lines that the \
+             sender's statement lacks, under a new journal. A new payout needs a new journal too.",
+            self.journal.display()
         )
     }
 

@@ -183,11 +183,6 @@ impl Journal {
         &self.folder
     }
 
-    /// Takes the user's word that nothing up to `height` has paid the unpaid rows. The next step keeps it.
-    pub(super) fn disown(&mut self, height: Height) {
-        self.disowned = self.disowned.max(height);
-    }
-
     /// Fails if a file of receipts is gone, or cut short.
     pub(super) fn check_receipts(&self) -> Result<()> {
         let mut counts = BTreeMap::<u32, usize>::new();
@@ -196,7 +191,7 @@ impl Journal {
                 *counts.entry(*step).or_default() += 1;
             }
         }
-        let answer = if self.plan.id().is_none() { ", with `--restored yes` and never `no`" } else { "" };
+        let answer = if self.plan.began_without_id() { ", with `--restored yes`" } else { "" };
         counts.into_iter().try_for_each(|(step, count)| {
             let path = self.folder.join(receipts_name(step));
             check_lines(&path, count).with_context(|| {

@@ -29,7 +29,7 @@ use self::checks::Schedule;
 pub(crate) use self::command::Payout;
 use self::journal::{Journal, State};
 use self::plan::Plan;
-use self::signer::Signer;
+use self::signer::{Mark, Signer};
 use self::without_id::Restored;
 use crate::failure::Failure;
 use crate::output::note;
@@ -63,7 +63,7 @@ struct Run {
     signer: Signer,
     rows: Vec<Row>,
     journal: RefCell<Journal>,
-    /// The user's word, which only a payout without an id needs.
+    /// The user's word, which only a payout of release 0.2.0 needs.
     restored: Option<Restored>,
     /// Whether a row has been counted as paid on that word.
     has_warned: Cell<bool>,
@@ -109,9 +109,9 @@ impl Run {
         self.check_not_superseded()?;
         // What an earlier run signed comes first, for until it is settled the balance does not tell what can still be paid.
         self.in_batches(&self.places(is_signed), async |batch| self.send(batch).await).await?;
-        // With an id, the present period needs no search: its transfers are the same in every run, and bear its mark.
-        if self.plan.id().is_none() {
-            self.resume_without_id().await?;
+        // Otherwise the present period needs no search: its transfers are the same in every run, and a receipt tells whose it is.
+        if self.heeds_equal_payments() {
+            self.catch_up().await?;
         }
         if !self.places(is_free).is_empty() {
             notes::update(self.journal.borrow().folder(), &self.plan)?;
@@ -236,14 +236,21 @@ impl Run {
         let (signer, payments) = (&self.signer, Vec::from_iter(places.iter().map(payment)));
         let transfers: Vec<_> = payments.into_par_iter().map(|payment| signer.sign(payment)).collect();
         let (mut paid, mut expired, mut failure) = (Vec::new(), Vec::<(usize, Height)>::new(), None);
-        let (begun, outcomes) = (self.journal.borrow().begun(), self.client.submit_batch(&transfers));
+        let (mut doubt, outcomes) = (Ok(()), self.client.submit_batch(&transfers));
         for ((&place, sent), outcome) in places.iter().zip(&transfers).zip(outcomes.await) {
             match outcome {
-                // Another payout has made the same payment. The row is paid in the next period.
-                Ok(receipt) if receipt.transfer != *sent || receipt.block.header.height <= begun => {
-                    expired.push((place, receipt.transfer.payment.expires));
+                Ok(receipt) => {
+                    let mark = match receipt.transfer == *sent {
+                        true => Mark::Own,
+                        false => signer.mark_of(&receipt.transfer, sent.payment.expires),
+                    };
+                    match self.is_paid_by(place, mark, &receipt) {
+                        Ok(true) => paid.push((place, receipt)),
+                        // Another payout has made the same payment. The row is paid in the next period.
+                        Ok(false) => expired.push((place, sent.payment.expires)),
+                        Err(error) => doubt = doubt.and(Err(error)),
+                    }
                 }
-                Ok(receipt) => paid.push((place, receipt)),
                 Err(Error::Expired(height)) => expired.push((place, height)),
                 Err(error) => {
                     let reason = Code::DECLINES.into_iter().find(|it| error.heard(*it));
@@ -264,6 +271,6 @@ impl Run {
         }
         self.journal.borrow_mut().settle(&paid, &expired)?;
         self.bar.inc(paid.len() as u64);
-        failure.map_or(Ok(()), |failure| Err(failure.into()))
+        doubt.and(failure.map_or(Ok(()), |failure| Err(failure.into())))
     }
 }

@@ -1,5 +1,5 @@
-//! The copies of step 0 that release 0.2.0 kept in the user's state folder. Its payouts have no id, so only these tell that a
-//! journal of theirs was lost or replaced. Each note is a folder that reads as a journal.
+//! The copies of step 0 that release 0.2.0 kept in the user's state folder. No id gives the plans of its payouts, so only these
+//! tell that a journal of theirs was lost or replaced. Each note is a folder that reads as a journal.
 
 use std::fs;
 use std::path::{Path, PathBuf};
@@ -81,7 +81,7 @@ pub(super) fn update(journal: &Path, own: &Plan) -> Result<()> {
     if path.exists() {
         return write().with_context(|| format!("cannot write {}", path.display()));
     }
-    if own.id().is_none()
+    if own.began_without_id()
         && let Err(error) = write()
     {
         crate::output::note(&format!(

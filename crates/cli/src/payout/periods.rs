@@ -82,8 +82,8 @@ impl Run {
             let height = self.client.height().await?.max(self.searched.get());
             let expires = periods.expiry_at(height).max(periods.expiry_above(spent));
             let ends = periods.ends_between(self.searched.get(), expires);
-            // Without an id, a payment in the margin may stand for a row too.
-            let reached = if self.plan.id().is_some() { height } else { self.searched.get() };
+            // Such a payment may be in the margin too.
+            let reached = if self.heeds_equal_payments() { self.searched.get() } else { height };
             if ends.is_empty() && reached >= periods.opening(expires) {
                 return Ok(expires);
             }

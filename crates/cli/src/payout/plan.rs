@@ -95,8 +95,8 @@ impl Plan {
         ensure!(
             id.fits(&order),
             "the id is mistyped, or was made for other lines, another order of them, another account or another chain. \
-             If its payout has begun, finish it with the file as it was, or pay only the lines that the sender's \
-             statement lacks, under a new id"
+             If its payout has begun, finish it with the file as it was, and with its journal if release 0.2.0 began it. \
+             Or pay only the lines that the sender's statement lacks, under a new id"
         );
         let mut salt = Hash::ZERO;
         salt.0[..size_of::<u128>()].copy_from_slice(&id.token.to_be_bytes());
@@ -104,10 +104,14 @@ impl Plan {
         Ok(Self { format: FORMAT, order, salt, begun, first_expiry, first_note: Hash::ZERO })
     }
 
-    pub(super) fn id(&self) -> Option<PayoutId> {
+    /// That of a payout which was begun without one only names its step 0, and cannot stand in for it.
+    pub(super) fn id(&self) -> PayoutId {
         let token = u128::from_be_bytes(*self.salt.0.first_chunk().expect("a hash has 32 bytes"));
-        let id = PayoutId { begun: self.begun, first_expiry: self.first_expiry, token };
-        (self.format != FORMAT_WITHOUT_ID).then_some(id)
+        PayoutId { begun: self.begun, first_expiry: self.first_expiry, token }
+    }
+
+    pub(super) fn began_without_id(&self) -> bool {
+        self.format == FORMAT_WITHOUT_ID
     }
 
     /// The payment of the row at `place`. It is the same transfer however often it is signed.
@@ -136,7 +140,7 @@ fn an_id_with_any_digit_changed_is_refused() {
     let id = PayoutId::new(&order, 1000, 1150, 7);
     let plan = |text: &str| Plan::new(order, text.parse().ok()?).ok();
     let text = id.to_string();
-    assert_eq!(plan(&format!(" {}\r\n", text.to_uppercase())).unwrap().id(), Some(id));
+    assert_eq!(plan(&format!(" {}\r\n", text.to_uppercase())).unwrap().id(), id);
     for at in 0..text.len() {
         let mut changed = text.clone();
         changed.replace_range(at..=at, if &text[at..=at] == "1" { "2" } else { "1" });

@@ -70,35 +70,13 @@ impl Run {
         Ok(())
     }
 
-    /// The first unpaid row that a block up to `through` pays under a reference which only this plan gives, and that block's
-    /// height. It passes over the other rows, so it does not count as a search.
-    pub(super) async fn find_own_reference(&self, through: Height) -> Result<Option<(usize, Height)>> {
-        let places = self.places(is_free).into_iter().filter(|&place| self.rows[place].reference.is_none());
-        let wanted = self.by_terms(places);
-        if wanted.is_empty() {
-            return Ok(None);
-        }
-        let first = self.searched.get() + 1;
-        let mut blocks = self.client.blocks(first);
-        let bar = progress("Searching the blocks", (through + 1).saturating_sub(first));
-        for height in first..=through {
-            let block = self.next_block(&mut blocks, height).await?;
-            let transfers = block.block().body().transfers();
-            if let Some(&place) = transfers.iter().find_map(|it| wanted.get(&terms(&it.payment))) {
-                return Ok(Some((place, height)));
-            }
-            bar.inc(1);
-        }
-        Ok(None)
-    }
-
     fn by_terms(&self, places: impl Iterator<Item = usize>) -> HashMap<Terms, usize> {
         places.map(|place| (terms(&self.plan.payment(place, &self.rows[place], 0)), place)).collect()
     }
 
     /// Whether the unpaid rows, and the periods to look for them in, are few enough for [`Self::audit`].
     pub(super) fn can_audit(&self, periods: usize) -> bool {
-        self.plan.id().is_some() && self.places(is_free).len().saturating_mul(periods) <= MOST_AUDITS
+        !self.heeds_equal_payments() && self.places(is_free).len().saturating_mul(periods) <= MOST_AUDITS
     }
 
     /// Looks for the unpaid rows in the first period that is not searched, which has ended at `expires`, by a proof for each.
@@ -110,7 +88,13 @@ impl Run {
             }
             let own = self.signer.sign(self.plan.payment(place, &self.rows[place], expires));
             match self.client.audit(&own).await {
-                Ok(receipt) if receipt.transfer == own => {
+                Ok(receipt)
+                    if self.is_paid_by(
+                        place,
+                        self.signer.mark_of(&receipt.transfer, expires),
+                        &receipt,
+                    )? =>
+                {
                     self.journal.borrow_mut().settle(&[(place, receipt)], &[])?;
                     self.bar.inc(1);
                 }
@@ -134,17 +118,18 @@ impl Run {
         let (signer, expires) = (&self.signer, self.periods().expiry_in(block.proof().header.height));
         let equal = |(index, transfer): (usize, &Transfer)| {
             let place = *wanted.get(&terms(&transfer.payment))?;
-            Some((index, place, *transfer == signer.sign(Payment { expires, ..transfer.payment })))
+            let receipt = block.receipt(index).expect("the block has that transfer");
+            Some((place, signer.mark_of(transfer, expires), receipt))
         };
-        let transfers = block.block().body().transfers();
-        let mut equals: Vec<_> = transfers.par_iter().enumerate().filter_map(equal).collect();
-        equals.retain(|&(index, place, is_own)| {
-            (is_own || self.is_unmarked(place)) && wanted.remove(&terms(&transfers[index].payment)).is_some()
-        });
-        let receipt = |(index, place, _)| (place, block.receipt(index).expect("the block has that transfer"));
-        let found: Vec<_> = equals.into_par_iter().map(receipt).collect();
-        if let Some((place, receipt)) = found.iter().find(|it| self.is_unmarked(it.0)) {
-            self.check_owner(*place, receipt)?;
+        let equals: Vec<_> =
+            block.block().body().transfers().par_iter().enumerate().filter_map(equal).collect();
+        let mut found = Vec::new();
+        for (place, mark, receipt) in equals {
+            let terms = terms(&receipt.transfer.payment);
+            if wanted.contains_key(&terms) && self.is_paid_by(place, mark, &receipt)? {
+                wanted.remove(&terms);
+                found.push((place, receipt));
+            }
         }
         self.bar.inc(found.len() as u64);
         self.journal.borrow_mut().settle(&found, &[])

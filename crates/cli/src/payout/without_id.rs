@@ -1,8 +1,10 @@
-//! A payout that release 0.2.0 began signs as any other sender does, so only the user knows whose an equal payment is.
+//! Release 0.2.0 signed a payout as any other sender does, so only the user knows whose an equal payment is.
 
-use anyhow::{Result, bail, ensure};
+use anyhow::{Result, ensure};
 use tidewater_chain::Receipt;
 
+use super::journal::State;
+use super::signer::Mark;
 use super::{Run, is_free, lacks_receipt, notes};
 use crate::dates::date;
 use crate::output::note;
@@ -12,40 +14,19 @@ use crate::output::note;
 pub(super) enum Restored {
     /// Count the lines that are found on the chain as paid
     Yes,
-    /// Pay them once more
+    /// Pay them once more, unless this payout may have made those very transfers
     No,
 }
 
 impl Run {
-    /// Whether any equal payment may be the one that the row at `place` stands for.
-    pub(super) fn is_unmarked(&self, place: usize) -> bool {
-        self.plan.id().is_none() && is_free(&self.journal.borrow().states()[place])
-    }
-
-    /// Deals with what has happened since the journal's last step.
-    pub(super) async fn resume_without_id(&self) -> Result<()> {
-        if self.places(is_free).is_empty() {
-            return Ok(());
-        }
-        if self.restored == Some(Restored::No) {
-            let now = self.client.current_height().await?;
-            if let Some((place, height)) = self.find_own_reference(now).await? {
-                bail!(
-                    "line {}: a run of this very journal paid it at height {height}, so the journal has lost steps.\nTo \
-                     finish that payout, give `--restored yes` instead. To pay the file once more, use a new id and journal.",
-                    self.rows[place].line
-                );
-            }
-            self.journal.borrow_mut().disown(now);
-            self.searched.set(self.searched.get().max(now));
-            return Ok(());
-        }
-        self.catch_up().await
+    /// Whether a payment that was made in another way may stand for a row. Only whole blocks show those.
+    pub(super) fn heeds_equal_payments(&self) -> bool {
+        self.plan.began_without_id() && self.restored != Some(Restored::No)
     }
 
     /// Fails if another journal may have paid the rows without a receipt, be they signed or not.
     pub(super) fn check_not_superseded(&self) -> Result<()> {
-        if self.plan.id().is_some()
+        if !self.plan.began_without_id()
             || self.restored == Some(Restored::No)
             || self.places(lacks_receipt).is_empty()
         {
@@ -59,24 +40,40 @@ impl Run {
         Ok(())
     }
 
-    /// Fails unless the user has said that this equal payment pays the row at `place`.
-    pub(super) fn check_owner(&self, place: usize, receipt: &Receipt) -> Result<()> {
-        let (height, dated) = (receipt.block.header.height, date(receipt.block.header.time.unix_ms));
+    /// Whether this payment, which has the terms of the row at `place`, pays that row. It fails if it cannot tell.
+    pub(super) fn is_paid_by(&self, place: usize, mark: Mark, receipt: &Receipt) -> Result<bool> {
+        let (state, begun) = (self.journal.borrow().states()[place], self.journal.borrow().begun());
+        let is_open = is_free(&state) && state != State::Expired(receipt.transfer.payment.expires);
+        let advice = match mark {
+            _ if receipt.block.header.height <= begun => return Ok(false),
+            Mark::Own => return Ok(true),
+            // Its reference comes from this payout's salt.
+            Mark::Plain if self.rows[place].reference.is_none() => return Ok(true),
+            Mark::Plain => {
+                "Release 0.2.0 signs just that transfer for this payout, and for any other that shares the line and \
+                 began with it. Give `--restored yes` to count such lines as paid. If another payout has counted one \
+                 too, then pay that line in a new payout."
+            }
+            Mark::Other if is_open && self.heeds_equal_payments() => {
+                "If lines of this payout were paid in another way, add `--restored yes` to count them as paid. If \
+                 they are to be paid once more, add `--restored no`."
+            }
+            Mark::Other => return Ok(false),
+        };
+        let (line, header) = (self.rows[place].line, receipt.block.header);
+        let when = format!("at height {}, dated {}", header.height, date(header.time.unix_ms));
         ensure!(
             self.restored == Some(Restored::Yes),
-            "line {}: this account made the same payment at height {height}, dated {dated}, in transfer {}, and the \
-             journal has no record of it.\nIf the journal was restored from a backup, or its lines were paid in another \
-             way, add `--restored yes` to count such lines as paid. If they are to be paid once more, add `--restored no`.",
-            self.rows[place].line,
+            "line {line}: this account made the same payment {when}, in transfer {}, and the journal has no receipt of \
+             it.\n{advice}",
             receipt.transfer.id(&self.client.chain().id())
         );
-        // A machine that went back may hold the note of an earlier payout of these lines, which looks the same.
         if !self.has_warned.replace(true) {
             note(&format!(
-                "warning: lines count as paid by transfers from height {height} on, dated {dated}. If you began this \
-                 payout after that, they are an earlier payout's: pay the file under a new id and journal"
+                "warning: lines count as paid on your word, the first being line {line}, {when}. If another payout made \
+                 those transfers, pay their lines under a new id and journal"
             ));
         }
-        Ok(())
+        Ok(true)
     }
 }
