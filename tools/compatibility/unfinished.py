@@ -2,6 +2,7 @@
 
 import csv
 import json
+import re
 
 from sandbox import Sandbox, eventually, fetch
 
@@ -54,8 +55,14 @@ def begin_payout(box: Sandbox) -> None:
 
 def finish_payout(box: Sandbox) -> None:
     assert 0 < wages(box) < sum(AMOUNTS), "the fixture's payout is not half done"
-    for _ in range(2):
-        box.run(PAY)
+    old = box.attempt(PAY)
+    option = re.search(r"--id [0-9a-f-]+", old.stderr)
+    assert old.returncode == 3 and option, "the old command does not print the payout's id"
+    named = f"{PAY} {option[0]}"
+    doubt = box.attempt(named)
+    assert doubt.returncode == 3 and "--restored yes" in doubt.stderr, "it counts transfers that may be another payout's"
+    for command in (f"{named} --restored yes", named):
+        box.run(command)
         assert wages(box) == sum(AMOUNTS), "the payout did not pay each line once"
     with (box.folder / "wages.journal/results.csv").open(encoding="utf-8-sig") as file:
         rows = list(csv.DictReader(file))
