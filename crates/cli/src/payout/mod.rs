@@ -1,5 +1,6 @@
 //! Paying every line of a table exactly once. See journal/bulk-payout.md.
 
+mod audits;
 mod checks;
 mod command;
 pub mod fuzz;

@@ -10,7 +10,7 @@ use std::time::Duration;
 use anyhow::{Result, ensure};
 use tidewater_chain::{Height, UnixMs};
 use tidewater_node::wall_clock_ms;
-use tokio::time::timeout;
+use tokio::time::{sleep, timeout};
 
 use super::journal::State;
 use super::{ROUNDS, Run, is_free};
@@ -94,23 +94,46 @@ impl Run {
                 "blocks arrive more slowly than the chain makes them, so the search for lines that this journal has no \
                  record of cannot catch up; use a faster link, or name a nearer node with --api"
             );
-            if !self.audit_periods(&ends, periods.opening(expires)).await? {
-                self.search_through(periods.opening(expires)).await?;
-            }
+            let by_proofs = setbacks > 0 || self.needs_few_proofs(ends.len());
+            self.search_periods(&ends, periods.opening(expires), by_proofs).await?;
         }
     }
 
-    /// Waits for the height `opening`, and says whether the periods with these `ends` could be searched without their blocks.
-    async fn audit_periods(&self, ends: &[Height], opening: Height) -> Result<bool> {
-        if !self.can_audit(ends.len()) || timeout(self.patience, self.outlast(opening - 1)).await.is_err() {
-            return Ok(false);
-        }
-        for &end in ends {
-            if !self.audit(end).await? {
-                return Ok(false);
+    /// Waits for the height `opening`, and searches the periods with these `ends`: by proofs if blocks do not come, and by blocks
+    /// if proofs do not. It ends early if the chain outruns it.
+    async fn search_periods(&self, ends: &[Height], opening: Height, by_proofs: bool) -> Result<()> {
+        let can_audit = self.can_audit(ends.len());
+        let audit = || self.unless_outrun(self.audit_periods(ends));
+        if by_proofs && can_audit {
+            let is_open = timeout(self.patience, self.outlast(opening - 1)).await.is_ok();
+            if is_open && audit().await? {
+                return Ok(());
             }
         }
-        Ok(true)
+        match self.unless_outrun(self.search_through(opening)).await {
+            Err(_) if !by_proofs && can_audit && audit().await? => Ok(()),
+            searched => searched,
+        }
+    }
+
+    /// Drops a `search` once it has lost a period's ground to the chain.
+    async fn unless_outrun<T: Default>(&self, search: impl Future<Output = Result<T>>) -> Result<T> {
+        let (length, mut least) = (self.periods().length, Height::MAX);
+        let outrun = async {
+            loop {
+                sleep(self.client.chain().slot_time() * length.div_ceil(4) as u32).await;
+                let Ok(height) = self.client.height().await else { continue };
+                let backlog = height.saturating_sub(self.searched.get());
+                least = least.min(backlog);
+                if backlog - least > length {
+                    break;
+                }
+            }
+        };
+        tokio::select! {
+            found = search => found,
+            () = outrun => Ok(T::default()),
+        }
     }
 
     /// Whether the rows that the journal calls unpaid are in no block, and no run has signed a transfer that can still pay them.
@@ -145,7 +168,14 @@ impl Run {
                 date(now)
             ));
         }
-        Ok(is_recent && made >= since)
+        let is_new = is_recent && made >= since;
+        if is_new {
+            note(&format!(
+                "The unpaid lines are proven to be so as of block {height}, dated {}.",
+                date(made)
+            ));
+        }
+        Ok(is_new)
     }
 }
 

@@ -11,15 +11,13 @@ use tidewater_client::{Blocks, Error, Fault, ProvenBlock};
 use tokio::time::sleep;
 
 use super::journal::State;
-use super::{Run, is_free, lacks_receipt};
+use super::{Run, lacks_receipt};
 use crate::output::progress;
 
 /// How often every node is asked for a block that the chain has.
 const ATTEMPTS: usize = 3;
-/// Up to so many proofs of expiry stand in for whole blocks. Each takes about half a megabyte, however full those are.
-const MOST_AUDITS: usize = 32;
 /// A search that is killed loses about so much of its work.
-const SAVE_INTERVAL: Duration = Duration::from_secs(2);
+pub(super) const SAVE_INTERVAL: Duration = Duration::from_secs(2);
 
 /// What all of a row's transfers have in common.
 type Terms = (Address, Address, u64, Reference);
@@ -72,38 +70,6 @@ impl Run {
 
     fn by_terms(&self, places: impl Iterator<Item = usize>) -> HashMap<Terms, usize> {
         places.map(|place| (terms(&self.plan.payment(place, &self.rows[place], 0)), place)).collect()
-    }
-
-    /// Whether the unpaid rows, and the periods to look for them in, are few enough for [`Self::audit`].
-    pub(super) fn can_audit(&self, periods: usize) -> bool {
-        !self.heeds_equal_payments() && self.places(is_free).len().saturating_mul(periods) <= MOST_AUDITS
-    }
-
-    /// Looks for the unpaid rows in the first period that is not searched, which has ended at `expires`, by a proof for each.
-    /// It says whether the nodes gave them all.
-    pub(super) async fn audit(&self, expires: Height) -> Result<bool> {
-        for place in self.places(is_free) {
-            if matches!(self.journal.borrow().states()[place], State::Expired(proven) if proven >= expires) {
-                continue;
-            }
-            let own = self.signer.sign(self.plan.payment(place, &self.rows[place], expires));
-            match self.client.audit(&own).await {
-                Ok(receipt)
-                    if self.is_paid_by(
-                        place,
-                        self.signer.mark_of(&receipt.transfer, expires),
-                        &receipt,
-                    )? =>
-                {
-                    self.journal.borrow_mut().settle(&[(place, receipt)], &[])?;
-                    self.bar.inc(1);
-                }
-                Ok(_) | Err(Error::Expired(_)) => {}
-                Err(_) => return Ok(false),
-            }
-        }
-        self.searched.set(expires);
-        Ok(true)
     }
 
     /// Lets the next run go on from where this one has come.

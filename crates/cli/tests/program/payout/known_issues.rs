@@ -5,10 +5,10 @@ use crate::common::eventually;
 
 #[test]
 #[should_panic(expected = "more slowly than the chain")]
-fn a_payout_of_many_lines_is_resumed_over_a_link_that_is_slower_than_the_chain() {
+fn a_payout_is_resumed_though_neither_blocks_nor_proofs_keep_up_with_the_chain() {
     let rent = Rent::with(8, "");
     rent.write_lines(40);
-    let command = rent.command("j", &rent.slow_proxy(&rent.api));
+    let command = rent.command("j", &rent.slow_proxy(&rent.without_excerpts()));
     rent.outlast_transfers();
     let ended = spawn_at_home(&rent.chain.folder, &command).0.wait().unwrap();
     assert!(ended.success(), "{}", rent.chain.folder.read("log"));

@@ -9,7 +9,6 @@ mod stale_nodes;
 mod without_id;
 
 use std::cell::OnceCell;
-use std::collections::HashMap;
 use std::fs;
 use std::io::{self, Read, Write};
 use std::net::{Shutdown, TcpListener, TcpStream};
@@ -360,13 +359,12 @@ impl Rent {
         proxy(&self.api, |request| problem(404, "not_found").filter(|_| request.contains("/excerpts")))
     }
 
-    /// A proxy that takes over a period of 8 blocks to open each stream of whole blocks.
+    /// A proxy that takes over a period to open each stream of whole blocks.
     fn slow_proxy(&self, before: &str) -> String {
-        let (api, due) = (self.api.clone(), Mutex::new(HashMap::new()));
+        let (api, delay) = (self.api.clone(), self.window * 3 / 2);
         proxy(before, move |request| {
             if request.contains("transfers=true") {
-                let due =
-                    *due.lock().unwrap().entry(request.to_owned()).or_insert_with(|| height_at(&api) + 12);
+                let due = height_at(&api) + delay;
                 eventually("a period passes", || height_at(&api) > due);
             }
             None

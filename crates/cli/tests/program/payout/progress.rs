@@ -67,3 +67,25 @@ fn a_payout_goes_on_while_each_period_pays_some_line() {
     assert!(run.0.wait().unwrap().success(), "{}", folder.read("log"));
     assert_eq!(rent.paid(), 4);
 }
+
+#[test]
+fn a_payout_of_many_lines_is_resumed_over_a_link_that_is_slower_than_the_chain() {
+    let rent = Rent::with(32, "");
+    rent.write_lines(40);
+    let (slow, _) = (rent.slow_proxy(&rent.api), rent.command("j", &rent.api));
+    rent.outlast_transfers();
+    rent.pay_at(&slow, "j", 0, "");
+    assert_eq!(rent.paid(), 40);
+}
+
+#[test]
+fn many_lines_are_paid_once_in_later_periods_where_no_node_gives_whole_blocks() {
+    let rent = Rent::with(64, "");
+    rent.write_lines(40);
+    let (api, _) = (without_blocks(&rent), rent.command("j", &rent.api));
+    for journal in ["j", "lost"] {
+        rent.outlast_transfers();
+        rent.pay_at(&api, journal, 0, "");
+        assert_eq!(rent.paid(), 40);
+    }
+}
