@@ -4,7 +4,7 @@
 import { Deadline } from "./deadline.js";
 import { DECLINES, hasCode, Problem, Unanswered } from "./errors.js";
 import { REFUSALS } from "./failover.js";
-import { Api } from "./http.js";
+import { Api, mayPass } from "./http.js";
 import type { Tip } from "./tip.js";
 
 const HEARTBEAT_MS = 250;
@@ -55,12 +55,19 @@ export function offerUntilRefused<T>(
   const { till, patienceMs } = validators.options;
   let [barrier, least] = [undefined as Promise<void> | undefined, undefined as number | undefined];
   const passBarrier = async (signal?: AbortSignal) => {
-    // In a stall none passes, and the refusal stands.
     const wait = new Deadline(3 * patienceMs, signal);
-    const pass = async (api: Api) => tip.proveAt(api, await tip.barrier(api));
-    await Promise.allSettled([validators.quietFork().ask(pass, wait.signal)]);
+    const pass = async (api: Api) => {
+      try {
+        await tip.proveAt(api, await tip.barrier(api));
+      } catch (failure) {
+        // A stall looks like a node that is cut off, so it is waited out. But some nodes will never pass one.
+        if (mayPass(failure)) throw failure;
+      }
+    };
+    const [passed] = await Promise.allSettled([validators.quietFork().ask(pass, wait.signal)]);
     wait.abort();
-    least = tip.floor;
+    if (passed.status === "fulfilled") least = tip.floor;
+    else barrier = undefined;
   };
   const question = async (api: Api): Promise<T> => {
     if (least !== undefined) return offer(api, least);
@@ -71,7 +78,9 @@ export function offerUntilRefused<T>(
       barrier ??= passBarrier(api.signal);
       if (till) throw refusal;
       doubted.set(api.url, refusal as Problem);
-      return barrier.then(() => offer(api, least));
+      await barrier;
+      api.signal?.throwIfAborted();
+      return question(api);
     }
   };
   // If time runs out meanwhile, the first refusals are the last that was heard.

@@ -3,7 +3,7 @@
 import { Deadline, sleep } from "./deadline.js";
 import { hasCode, Problem } from "./errors.js";
 import { LEAST_RETRY_MS, type Validators } from "./failover.js";
-import { isOneNodes, type Api } from "./http.js";
+import { mayPass, type Api } from "./http.js";
 
 /** One that abstains lacks the block, or lies. One that is busy is there, and might object. */
 type Reply = "aye" | "no" | "abstention" | "busy" | "down";
@@ -14,8 +14,6 @@ type Vote = (api: Api) => Promise<boolean>;
  * and is waited for again once it answers, or has not been asked for a while.
  */
 export type Outages = Map<string, { until: number; isProbed: boolean; reply: Reply }>;
-
-const mayPass = (failure: unknown) => isOneNodes(failure) || hasCode(failure, ["busy"]);
 
 /** The pause before a node that has failed is asked again, which leaves it some more tries. */
 export function pauseAfter(failure: unknown, { objectionMs }: Validators, signal?: AbortSignal): Promise<unknown> {

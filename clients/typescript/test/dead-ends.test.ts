@@ -30,11 +30,27 @@ async function paying(context: TestContext, cutOff = 0) {
   return node;
 }
 
+const stale: Node = (url, request) =>
+  request.method === "POST" && Number(url.searchParams.get("min_height")) <= 10
+    ? [422, { code: "insufficient_funds" }]
+    : nodeAt(10, false)(url, request);
+
+test("a refusal is not believed though every barrier goes to the node that is cut off", LIMIT, async (context) => {
+  let offers = 0;
+  const node: Node = (url, request) => (request.method === "POST" && ++offers > 2 ? nodeAt(60) : stale)(url, request);
+  const client = new Client(chain, [await balancer(context, [node])], { patienceMs: 300 });
+  assert.deepEqual(await client.submit(transfer, context.signal), receipt);
+});
+
+test("a balancer of connections does not keep a payment at a node that is cut off", LIMIT, async (context) => {
+  const sockets = new Set<unknown>();
+  const node: Node = (url, request) =>
+    ([...sockets.add(request.socket)].indexOf(request.socket) < 4 ? stale : nodeAt(60))(url, request);
+  const client = new Client(chain, [await balancer(context, [node])], { patienceMs: 60_000, timeoutMs: 30_000 });
+  assert.deepEqual(await client.submit(transfer, context.signal), receipt);
+});
+
 test("behind one URL, a payment gets past the refusal of a node that is cut off", LIMIT, async (context) => {
-  const stale: Node = (url, request) =>
-    request.method === "POST" && !url.searchParams.has("min_height")
-      ? [422, { code: "insufficient_funds" }]
-      : nodeAt(10, false)(url, request);
   const client = new Client(chain, [await balancer(context, [stale, nodeAt(60)])], { patienceMs: 60_000 });
   assert.deepEqual(await client.submit(transfer, context.signal), receipt);
 });

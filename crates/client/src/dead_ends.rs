@@ -5,9 +5,10 @@ use std::time::Duration;
 
 use tidewater_api::HEARTBEAT_INTERVAL;
 use tidewater_chain::Height;
-use tokio::time::{Instant, timeout};
+use tokio::time::Instant;
 
 use crate::failover::{Heard, until};
+use crate::retries::may_pass;
 use crate::{Client, Endpoint, Fault, Timing, within};
 
 /// Follows the heartbeats of one stream of transfers.
@@ -70,10 +71,11 @@ impl Client {
         let refusal = || until(heard, |heard| self.roster.all_in(heard) && is_refusal(heard));
         let barrier = async {
             refusal().await;
-            // In a stall none passes, and the refusal stands.
+            // A stall looks like a node that is cut off, so it is waited out.
             let roster = self.roster.fork();
-            let passing = roster.ask(&self.timing, |node| self.pass_barrier(node));
-            let _ = timeout(self.timing.objection_wait(), passing).await;
+            while let Err(faults) = roster.ask_or_pause(&self.timing, |node| self.pass_barrier(node)).await
+                && faults.iter().all(|it| may_pass(&it.1))
+            {}
         };
         tokio::select! {
             biased;

@@ -59,6 +59,11 @@ impl Client {
     }
 }
 
+/// Whether the same URL may answer later.
+pub(crate) fn may_pass(fault: &Fault) -> bool {
+    matches!(fault, Fault::Unreachable(_) | Fault::TimedOut) || fault.code().is_some_and(Code::is_transient)
+}
+
 /// Not `busy`, which asks for a pause.
 pub(crate) fn may_be_one_nodes(fault: &Fault) -> bool {
     matches!(fault, Fault::Unreachable(_) | Fault::Outdated)

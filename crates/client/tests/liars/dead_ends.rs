@@ -90,10 +90,8 @@ async fn calls_that_fail_at_once_stay_within_the_proxys_limit_on_connections() {
 }
 
 #[tokio::test]
-#[should_panic(expected = "the stale refusal is believed")]
 async fn a_refusal_is_not_believed_though_every_barrier_goes_to_the_node_that_is_cut_off() {
     let stale = Conduct { refusal: Some(Code::InsufficientFunds), ..cut_off() };
     let client = patient(balanced_by_connection(&[stale, stale, stale, stale, live()]).await);
-    let outcome = client.submit(&paid(2, 1)).await;
-    assert!(!outcome.is_err_and(|it| it.heard(Code::InsufficientFunds)), "the stale refusal is believed");
+    assert_eq!(client.submit(&paid(2, 1)).await.ok(), receipt_of(&paid(2, 1)));
 }
