@@ -1,5 +1,6 @@
 // Fetches a chain's epoch changes from nodes that it does not trust. It only ever extends what the chain knows.
 
+import { Announcements } from "./announcements.js";
 import { epochOf, type Chain, type Epoch } from "./chain.js";
 import { items, readObject, u32 } from "./codec.js";
 import { Turns } from "./deadline.js";
@@ -23,6 +24,7 @@ export class Epochs {
   readonly #turns = new Map<string, Turns>();
   /** The latest epoch of which a block is proven. */
   #begun = 0;
+  readonly #announcements = new Announcements();
 
   constructor(
     readonly chain: Chain,
@@ -46,6 +48,13 @@ export class Epochs {
     return Math.max(...[epochs[this.#begun], epochs.at(-2), this.#trustedEpoch].map((it) => it?.firstHeight ?? 0));
   }
 
+  /** Whether the latest change replaces `signers`, and all that is known apart from `source` is that it has yet to. */
+  presumesInOffice(signers: Hash, source: Api): boolean {
+    const { number, firstHeight } = this.chain.epochs.at(-1)!;
+    const areLeaving = this.leastHeight < firstHeight && this.chain.epochs.at(-2)?.committee.id === signers;
+    return areLeaving && this.#announcements.isPending(number, source.url);
+  }
+
   /** Takes note of a header that is proven final. */
   note({ slot }: Header): void {
     const { number, hash } = this.chain.epochAt(slot);
@@ -65,6 +74,7 @@ export class Epochs {
 
   /** Even if the committee of a later epoch is the same, its parameters may not be. */
   async coverSlot(api: Api, slot: number): Promise<void> {
+    this.#announcements.note(api.url, epochOf(slot));
     await this.#learn(api, epochOf(slot));
     ensure(this.chain.epochs[epochOf(slot)], "UnknownEpoch", "the node has no epoch change that leads to its proof");
   }
@@ -74,6 +84,9 @@ export class Epochs {
     const number = u32.read(status.epoch ?? 0);
     const agrees = () => [undefined, status.epoch_hash ?? this.chain.id].includes(this.chain.epochs[number]?.hash);
     const latest = number + Number(typeof status.boundary_height === "number");
+    const blocksLeft = Number(status.boundary_height) - Number(status.height) || 0;
+    const noticeMs = blocksLeft * this.chain.genesis.parameters.slot_ms;
+    this.#announcements.note(api.url, latest, latest > number ? noticeMs : undefined);
     await this.#learn(api, latest);
     // Another node behind the same URL may lack the change.
     if (!this.chain.epochs[latest]) await this.#learn(api, latest);
@@ -123,7 +136,8 @@ export class Epochs {
         ensure(follows, "Gap", "the node's epoch changes do not follow each other");
         [number, hash] = [number + 1, hashOf(this.chain, proof.change)];
         unchecked.push(proof);
-        if (hash === this.#trusted || this.#trustedEpoch) await inTurns(this.#add(unchecked.splice(0)), api.signal);
+        if (hash === this.#trusted || this.#trustedEpoch)
+          await inTurns(this.#add(api, unchecked.splice(0)), api.signal);
         else held += EpochChangeProof.bytes(proof).length;
       }
     }
@@ -131,13 +145,14 @@ export class Epochs {
     ensure(this.#trustedEpoch, "Untrusted", `the node has no epoch with the trusted hash: ${cause}`);
   }
 
-  *#add(proofs: EpochChangeProof[]): Steps<void> {
+  *#add(api: Api, proofs: EpochChangeProof[]): Steps<void> {
     for (const proof of proofs) {
       const known = this.chain.epochs[proof.change.epoch];
       if (known?.hash === hashOf(this.chain, proof.change)) continue;
       const isOpen = proof.change.epoch > (this.#trustedEpoch?.number ?? 0);
       ensure(isOpen, "Untrusted", "the node's epoch changes do not lead to the trusted hash");
       extendChain(this.chain, proof);
+      this.#announcements.onFetched(api.url, proof.change.epoch);
       yield;
     }
   }

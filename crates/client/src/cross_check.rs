@@ -15,6 +15,7 @@ use tokio::time::{Instant, sleep, timeout};
 use crate::ancestry::Walk;
 use crate::backoff::pause_after;
 use crate::location::Location;
+use crate::retries::may_pass;
 use crate::{CachingVerifier, Client, Endpoint, Epochs, Fault, Stretches, Timing};
 
 /// Puts a replaced committee's block to the nodes that did not send it.
@@ -57,7 +58,8 @@ enum Reply<T> {
 
 impl CrossCheck<'_> {
     /// Unless the latest committee has certified the block, its `source` and the `others` that have it must outnumber those that
-    /// prove another or are too busy to say. If only the busy stand in the way, hashes can settle it.
+    /// prove another or are too busy to say. If only the busy stand in the way, hashes can settle it, or they may be
+    /// excused while the change is only announced.
     pub async fn run(
         &self,
         source: &Endpoint,
@@ -65,10 +67,17 @@ impl CrossCheck<'_> {
         proof: &FinalityProof,
     ) -> Result<(), Fault> {
         let (chain, certified) = (self.epochs.chain(), proof.descendants.last().unwrap_or(&proof.header));
-        if chain.committee(certified.slot).id() == chain.latest_epoch().committee.id() {
+        let signers = chain.committee(certified.slot);
+        if signers.id() == chain.latest_epoch().committee.id() {
             return Ok(());
         }
-        let mut verdict = self.vote(&others, proof.header).await;
+        let vote = || async {
+            match self.vote(&others, proof.header).await {
+                Err(Fault::Unconfirmed) if self.epochs.presumes_in_office(signers, source) => Ok(()),
+                verdict => verdict,
+            }
+        };
+        let mut verdict = vote().await;
         if verdict != Err(Fault::Unconfirmed) {
             return verdict;
         }
@@ -76,7 +85,7 @@ impl CrossCheck<'_> {
         let later_vote = async {
             while verdict == Err(Fault::Unconfirmed) {
                 sleep(self.timing.patience).await;
-                verdict = self.vote(&others, proof.header).await;
+                verdict = vote().await;
             }
             verdict
         };
@@ -186,8 +195,7 @@ async fn keep_asking<T, F: Future<Output = Result<T, Fault>>>(
         loop {
             let fault = match question().await {
                 Ok(answer) => return Reply::Answer(answer),
-                Err(fault @ (Fault::Unreachable(_) | Fault::TimedOut)) => fault,
-                Err(fault) if fault.code().is_some_and(Code::is_transient) => fault,
+                Err(fault) if may_pass(&fault) => fault,
                 Err(_) => return Reply::Abstention,
             };
             was_busy |= fault.code() == Some(Code::Busy);

@@ -8,11 +8,12 @@ use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 use parking_lot::Mutex;
 use tidewater_api::Status;
 use tidewater_chain::{
-    Chain, EpochChangeProof, EpochError, EpochNumber, EpochsFileError, FinalityProof, Hash, Height,
-    ProofError, Slot, epoch_of,
+    Chain, Committee, EpochChangeProof, EpochError, EpochNumber, EpochsFileError, FinalityProof, Hash,
+    Height, ProofError, Slot, epoch_of,
 };
 use tokio::time::timeout;
 
+use crate::announcements::Announcements;
 use crate::location::Location;
 use crate::memory::{Memory, MemoryError};
 use crate::{Endpoint, Fault, Timing};
@@ -30,6 +31,7 @@ pub struct Epochs {
     memory: Option<Memory>,
     /// The first height of the latest epoch that is known to have begun.
     begun_at: AtomicU64,
+    announcements: Mutex<Announcements>,
     /// Each node is asked by one caller at a time, and none waits for another node.
     turns: Mutex<HashMap<Arc<Location>, Arc<tokio::sync::Mutex<()>>>>,
 }
@@ -37,8 +39,8 @@ pub struct Epochs {
 impl Epochs {
     /// Goes on from what `chain` knows.
     pub fn new(chain: Arc<Chain>) -> Self {
-        let (begun_at, turns) = Default::default();
-        Self { chain, trusted: None, memory: None, begun_at, turns }
+        let (begun_at, announcements, turns) = Default::default();
+        Self { chain, trusted: None, memory: None, begun_at, announcements, turns }
     }
 
     /// Takes only changes that lead to the epoch with this `hash`, which must have begun. Keys that were retired by then can
@@ -68,6 +70,8 @@ impl Epochs {
                 }
             }
         }
+        let last = self.chain.parse_epochs(file)?.len() as u64;
+        self.announcements.lock().fetched.take_if(|fetched| *fetched <= last);
         self.chain.read_epochs(file, self.unreached()).inspect_err(|_| self.keep_rival())
     }
 
@@ -101,6 +105,14 @@ impl Epochs {
         heights.fold(self.begun_at.load(Relaxed), Height::max)
     }
 
+    /// Whether the latest change replaces `signers`, and all that is known apart from `source` is that it has yet to.
+    pub(crate) fn presumes_in_office(&self, signers: &Committee, source: &Endpoint) -> bool {
+        let next = self.chain.latest_epoch();
+        self.least_height() < next.first_height
+            && self.chain.epoch_at_height(next.first_height - 1).committee.id() == signers.id()
+            && self.announcements.lock().is_pending(next.number.into(), source)
+    }
+
     /// The block at `height` is proven final.
     pub(crate) fn on_final(&self, height: Height) {
         let epoch = self.chain.epoch_at_height(height);
@@ -123,6 +135,7 @@ impl Epochs {
 
     /// Sees that the epoch of `slot` is known. Even if the committee is the same, the parameters may not be.
     pub async fn cover_slot(&self, node: &Endpoint, slot: Slot) -> Result<(), Fault> {
+        self.announcements.lock().note(node, epoch_of(slot), None);
         let is_known = self.learn(node, epoch_of(slot)).await?;
         is_known.then_some(()).ok_or(ProofError::UnknownEpoch.into())
     }
@@ -142,6 +155,9 @@ impl Epochs {
             ours.zip(status.epoch_hash).is_none_or(|(ours, theirs)| ours == theirs)
         };
         let latest = u64::from(status.epoch) + u64::from(status.boundary_height.is_some());
+        let blocks_left = |last: Height| last.saturating_sub(status.height).try_into().unwrap_or(0);
+        let notice = status.boundary_height.map(|last| self.chain.slot_time() * blocks_left(last));
+        self.announcements.lock().note(node, latest, notice);
         self.learn(node, latest).await?.then_some(()).ok_or(Fault::CATCHING_UP)?;
         self.fetch_unless(node, true, agrees).await?;
         agrees().then_some(()).ok_or(Fault::Wrong("its epoch is none of this chain's"))
@@ -199,7 +215,7 @@ impl Epochs {
                 if self.trusted == Some(hash) || self.trusted_epoch().is_some() {
                     held = 0;
                     for proof in std::mem::take(&mut unchecked) {
-                        self.add(proof)?;
+                        self.add(node, proof)?;
                         tokio::task::yield_now().await;
                     }
                 }
@@ -210,13 +226,16 @@ impl Epochs {
         }
     }
 
-    fn add(&self, proof: EpochChangeProof) -> Result<(), Fault> {
+    fn add(&self, node: &Endpoint, proof: EpochChangeProof) -> Result<(), Fault> {
         let (chain, number) = (&self.chain, proof.change.epoch);
         if chain.epoch(number.into()).is_some_and(|known| known.hash == proof.change.hash(&chain.id())) {
             return Ok(());
         }
         match chain.extend(proof.clone()) {
-            Ok(_) => Ok(()),
+            Ok(_) => {
+                self.announcements.lock().on_fetched(node, number.into());
+                Ok(())
+            }
             Err(EpochError::Rival(_)) if self.trusted_epoch() >= Some(number) => Err(Fault::Untrusted),
             Err(EpochError::Rival(_)) => {
                 chain.note_rival(&proof);

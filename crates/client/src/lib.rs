@@ -38,6 +38,7 @@
 //! submitting in bulk, whose answers [`Receipts`] checks.
 
 mod ancestry;
+mod announcements;
 mod backoff;
 mod balances;
 mod batch;
