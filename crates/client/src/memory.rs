@@ -4,7 +4,7 @@ use std::fs::{self, File};
 use std::io::{self, Write};
 use std::path::{Path, PathBuf};
 
-use tidewater_chain::{Chain, EpochChangeProof, EpochError, EpochNumber, EpochsFileError, Height};
+use tidewater_chain::{Chain, EpochChangeProof, EpochError, EpochNumber, EpochsFileError, Hash, Height};
 
 /// Why the remembered epochs cannot be used. The file is left as it is.
 #[derive(Debug, thiserror::Error)]
@@ -34,8 +34,24 @@ impl Memory {
             return Ok(0);
         }
         let file = fs::read(&self.0).map_err(|error| MemoryError::Unreadable(self.0.clone(), error))?;
-        let last = chain.reread_epochs(&file).map_err(|error| MemoryError::Invalid(self.0.clone(), error))?;
-        Ok(last.first_height)
+        let invalid = |error| MemoryError::Invalid(self.0.clone(), error);
+        // Only a file that is just as it was written is spared a pairing for each change.
+        if !fs::read(self.0.with_added_extension("sum")).is_ok_and(|sum| sum == Hash::of(&[&file]).0) {
+            chain.read_epochs(&file, None).map_err(invalid)?;
+            self.keep_checksum(&file);
+        }
+        Ok(chain.reread_epochs(&file).map_err(invalid)?.first_height)
+    }
+
+    fn keep_checksum(&self, file: &[u8]) {
+        let _ = fs::write(self.0.with_added_extension("sum"), Hash::of(&[file]).0);
+    }
+
+    /// Where a rival is marked if no file can be made beside the epochs.
+    fn spare_mark(&self, chain: &Chain) -> PathBuf {
+        let path = std::path::absolute(&self.0).unwrap_or_default();
+        let name = Hash::of(&[&chain.id().0, path.as_os_str().as_encoded_bytes()]);
+        std::env::temp_dir().join(format!("tidewater-{}.rival", &name.to_string()[..32]))
     }
 
     /// Otherwise the next process would again believe whichever of the two was seen first.
@@ -44,7 +60,11 @@ impl Memory {
         chain: &Chain,
         trusted: EpochNumber,
     ) -> Result<(), MemoryError> {
-        let path = self.0.with_added_extension("rival");
+        let (path, spare) = (self.0.with_added_extension("rival"), self.spare_mark(chain));
+        // Any user can make a file there.
+        if fs::symlink_metadata(&spare).is_ok_and(is_own) {
+            return Err(MemoryError::LostRival(spare));
+        }
         match fs::read(&path).map_or(0, |file| changes_in(chain, &file)) {
             0 if path.exists() => Err(MemoryError::LostRival(path)),
             number if number > trusted => Err(MemoryError::Rival(path, number)),
@@ -55,9 +75,10 @@ impl Memory {
     /// Writes the epochs up to `last`, unless another process has written as many. A payment must not fail for a full disk, so
     /// neither does this: the next process fetches them again.
     pub(crate) fn keep(&self, chain: &Chain, last: EpochNumber) {
-        let _ = replace(&self.0, &chain.epochs_file_of(proofs(chain, last)), |present| {
-            changes_in(chain, present) >= last
-        });
+        let file = chain.epochs_file_of(proofs(chain, last));
+        if replace(&self.0, &file, |present| changes_in(chain, present) >= last).unwrap_or(false) {
+            self.keep_checksum(&file);
+        }
     }
 
     /// Keeps both proofs of one change, each as an epochs file, unless those of as late a change are kept.
@@ -68,8 +89,22 @@ impl Memory {
             let _ = replace(&self.0.with_added_extension(extension), &file, |_| stays);
         }
         // If that has failed, an empty file stops the next reader too. It takes no room, and no lock.
-        let _ = File::create_new(self.0.with_added_extension("rival"));
+        let mark = self.0.with_added_extension("rival");
+        if File::create_new(&mark).is_err() && !mark.exists() {
+            let _ = File::create_new(self.spare_mark(chain));
+        }
     }
+}
+
+#[cfg(unix)]
+fn is_own(file: fs::Metadata) -> bool {
+    std::os::unix::fs::MetadataExt::uid(&file) == rustix::process::geteuid().as_raw()
+}
+
+/// Each user has a temporary folder of their own.
+#[cfg(not(unix))]
+fn is_own(_: fs::Metadata) -> bool {
+    true
 }
 
 fn changes_in(chain: &Chain, file: &[u8]) -> EpochNumber {
@@ -80,17 +115,17 @@ fn proofs(chain: &Chain, last: EpochNumber) -> impl Iterator<Item = &EpochChange
     chain.epochs().filter_map(|epoch| epoch.proof.as_deref()).take(last as usize)
 }
 
-/// Puts `bytes` at `path` in one step, unless what is there `stays`.
-fn replace(path: &Path, bytes: &[u8], stays: impl Fn(&[u8]) -> bool) -> io::Result<()> {
+/// Puts `bytes` at `path` in one step, unless what is there `stays`. Says whether it did.
+fn replace(path: &Path, bytes: &[u8], stays: impl Fn(&[u8]) -> bool) -> io::Result<bool> {
     path.parent().map(fs::create_dir_all).transpose()?;
     let lock = File::create(path.with_added_extension("lock"))?;
     lock.try_lock()?;
     if fs::read(path).is_ok_and(|present| stays(&present)) {
-        return Ok(());
+        return Ok(false);
     }
     let draft = path.with_added_extension("draft");
     let mut file = File::create(&draft)?;
     file.write_all(bytes)?;
     file.sync_all()?;
-    fs::rename(draft, path)
+    fs::rename(draft, path).map(|()| true)
 }

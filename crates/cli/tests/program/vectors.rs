@@ -7,7 +7,7 @@ use serde_json::{Value, from_value, json};
 use tidewater_api::FinalBlock;
 use tidewater_chain::testing::{TestChain, account_key};
 use tidewater_chain::{Announcement, Chain, EpochChangeProof, Receipt, Transfer};
-use tidewater_client::{Client, Epochs, Error, ProvenBlock, attach, parse_reference};
+use tidewater_client::{Client, Epochs, Error, MemoryError, ProvenBlock, attach, parse_reference};
 
 use crate::common::Folder;
 
@@ -143,23 +143,26 @@ fn a_rival_change_in_a_file_stops_later_runs_even_if_its_proof_cannot_be_saved()
 }
 
 #[test]
-#[should_panic(expected = "the rival is forgotten")]
-fn a_rival_change_stops_later_readers_though_no_file_can_be_made() {
+fn a_rival_change_stops_later_readers_though_no_file_can_be_made_beside_the_epochs() {
     let start = |(folder, chain): (Folder, _)| {
         (Epochs::new(chain).remembered_in(folder.path("genesis.json/kept")), folder)
     };
     let (first, folder) = start(reader());
     let first = first.unwrap();
     assert!(first.read(&rival_file()).is_err() && first.rival().is_some());
-    assert!(start((folder, reader().1)).0.is_err(), "the rival is forgotten");
+    let Err(MemoryError::LostRival(mark)) = start((folder, reader().1)).0 else {
+        panic!("the rival is forgotten")
+    };
+    fs::remove_file(mark).unwrap();
 }
 
 #[test]
-#[should_panic(expected = "the damage is not noticed")]
 fn a_damaged_earlier_signature_in_the_remembered_epochs_is_noticed() {
     let (folder, mut first) = (Folder::new(), first_change());
     let second: EpochChangeProof = from_value(VECTORS["epochs"][2]["proof"].clone()).unwrap();
     let other: Receipt = from_value(VECTORS["receipts"][0]["input"].clone()).unwrap();
+    fs::write(folder.path("kept"), founders().epochs_file_of([&first, &second])).unwrap();
+    Epochs::new(founders().into()).remembered_in(folder.path("kept")).unwrap();
     let Announcement::Reconfiguration(block) = &mut first.block else { panic!("it has no block") };
     block.finality = other.block.finality;
     fs::write(folder.path("kept"), founders().epochs_file_of([&first, &second])).unwrap();
@@ -168,7 +171,6 @@ fn a_damaged_earlier_signature_in_the_remembered_epochs_is_noticed() {
 }
 
 #[test]
-#[should_panic(expected = "it outlasts its timeout")]
 fn a_timeout_of_a_second_bounds_the_wait_for_a_height() {
     let (folder, silent) = (reader().0, std::net::TcpListener::bind("127.0.0.1:0").unwrap());
     let ([_, to], api) = (["shop", "to"].map(|name| folder.account(name)), silent.local_addr().unwrap());
