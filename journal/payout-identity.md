@@ -18,7 +18,7 @@ Every transfer follows from the id and the file, so the journal is a cache. The 
 | A line that is found counts, with no question | Its signature proves whose it is. An equal payment made in another way no longer stops a run, and does not count |
 | A journal with an id is not run without it | It may be last month's |
 | No id gives status 2, and with an id no failure gives 1 | Status 1 said that no earlier run had sent anything, which missing files cannot show |
-| A journal of 0.2.0 signs plainly, and keeps `--restored` and its notes | Its transfers may be on their way, and an equal one may be another payout's. Two such payouts can still share a transfer |
+| A journal of 0.2.0 gets an id and a mark too, and keeps `--restored` and its notes | What that release sent is unmarked, and may be another payout's. See bugs [231](bugs/bug-231-last-months-journal.md) and [232](bugs/bug-232-shared-transfer.md) |
 
 ## What it costs
 

@@ -11,3 +11,7 @@
 **Test.** `last_months_journal_and_receipts_do_not_count_for_this_months_payout`, which fails without the comparison of ids.
 
 **Cost.** A journal alone does not resume a payout. It prints the id that does.
+
+**A journal of 0.2.0** had no id, so last month's still gave "all paid". Its step 0 now gives one, which the command must carry like any other. The old command prints it with the payout's date, and sends nothing. That removed the exception, and the question about references that the salt gives.
+`last_months_journal_of_release_0_2_0_…` was an expected failure. The cost is one step at the upgrade.
+We weighed asking only when a run has nothing left to pay. But last month's journal may have a line that was never paid, and the run would pay it and report the whole file.

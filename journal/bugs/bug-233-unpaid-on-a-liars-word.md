@@ -11,3 +11,14 @@
 **Test.** `a_node_that_plays_an_old_period_again_has_no_paid_line_called_unpaid`, which fails without the check of the date.
 
 **Cost.** With a wrong clock, or while the chain's date lags after a stall, lines stay `undecided`. A liar still wins if the clock has gone back to the very time that it plays.
+
+**Why the rest cannot be fixed.** Take a run that rightly said `unpaid`, and let a later run pay the line. Put the machine back, with its clock, and let the nodes repeat their answers. Only the run's random numbers differ, so it could tell only by having a committee sign one. These were reasoned through, and not built:
+
+| option | why not |
+|---|---|
+| A new transfer with a random reference | The account is usually empty, and a check must not move money |
+| A barrier that its node signs with the client's number | The nodes that lie may be validators. It would take over a fifth of the stake for each client's question |
+| Never say `unpaid` | Nobody could then correct a line |
+| Give an id a last period | A payout could not be resumed after it |
+
+A run now prints the block and the date as of which `unpaid` is proven. That much is true whoever lies.

@@ -6,9 +6,11 @@
 
 **Cause.** Only signed and settled lines were recorded.
 
-**Fix.** A step records how far the search has come, every two seconds and when a run fails. A few lines are looked for by proofs of expiry, with no whole blocks. Only a payout of 0.2.0 heeds `--restored no`.
+**Fix.** A step records how far the search has come, every two seconds and when a run fails. A few lines are looked for by proofs of expiry, with no whole blocks.
 
-**Still open:** over a link that is slower than the chain the search for many lines never catches up, and with no node that gives a block it cannot pass that block. It then stops, says so, and sends nothing. [The design](../payout-identity.md) has an idea that we did not build.
+**Many lines** still could not finish over a slow link, or without a block. A search that loses a period's ground to the chain is now dropped, and so is one that a block fails. Proofs take over for up to 2,048 lines, eight at a time. `a_payout_of_many_lines_is_resumed_…` was an expected failure, and `many_lines_are_paid_once_…` came with the fix.
+
+**Still open:** where neither blocks nor proofs keep up, it stops, says so, and sends nothing. `a_payout_is_resumed_though_neither_…` is expected to fail. [The design](../payout-identity.md) has an idea that we did not build.
 
 **Test.** `a_search_goes_on_from_where_a_killed_run_has_come`, which fails if the saved height is ignored. `a_search_that_the_chain_outruns_stops_and_says_so` shows what is open.
 

@@ -48,4 +48,10 @@ A forger beside a busy honest node looks the same, so the vote stays. But when o
 `one_busy_node_of_two_…_of_an_earlier_committee` was an expected failure. `a_forger_beside_a_busy_node_…` and a twin in TypeScript came with the fix. The cost: beside a busy node, a receipt from a day before a change takes 216,000 headers.
 
 **A failed attempt.** For a change that is only announced, we excused busy nodes while too few slots had passed since the announcement's date, and no node had said that the new epoch had begun. A model that wrote none of it broke that: retired keys gave the true announcement a later date, `tidewater epochs` saved it, and a later run took a forged receipt beside busy honest nodes. We took it out.
-So receipts still wait for the boundary, and `one_busy_node_of_two_…_while_a_change_is_announced` is expected to fail. One idea is untried: excuse busy nodes if the block's own node is the only one to have told of the change, for it could as well have hidden it.
+
+**What replaced it** uses no date. A reader keeps what each node has said of the latest change. Busy nodes count as down if it has the announcement only from nodes, none has said that the change has begun, and the notice of every other node still holds. A notice is the blocks that were left by that node's status, counted down in slots on the reader's own clocks.
+The notice of the block's own node may have run out, for a forger could as well have hidden the change. A file may be of any age, which is what broke the first attempt.
+`one_busy_node_of_two_…_while_a_change_is_announced` and `a_busy_node_that_has_told_…` show it, with a twin in TypeScript. The cost: each such receipt waits nine slots, as beside a dead node.
+To have a busy node answer the question all the same would gain nothing. A recent header passes no gate, so that `busy` comes from a proxy's limit or a stuck disk.
+
+**What stays open.** A reader with the announcement on file waits for the boundary, and `one_busy_node_of_two_…_on_file` is expected to fail.

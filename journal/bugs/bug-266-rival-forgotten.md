@@ -12,6 +12,8 @@
 
 **A wrong guess.** The plan was to set it in `add_epoch`. But validators use that too, so retired keys could have stopped the chain. A validator that asks sources calls `outlive_rivals`.
 
-**What remains.** A folder in which no file can be made remembers nothing, so `a_rival_change_stops_later_readers_…` is expected to fail. Rust's bare `Chain::extend` only returns the error.
+**A folder in which no file can be made** remembered nothing. The empty file then goes to the temporary folder, and counts only if it is this user's. `a_rival_change_stops_later_readers_…` was an expected failure. To refuse such a folder from the start would stop every payer whose home is read-only.
+
+**What remains.** A reader that keeps no file anywhere is a new reader at each run. Rust's bare `Chain::extend` only returns the error.
 
 **The run that finds the rival.** A model that tested the clients, and wrote none of them, had `tidewater epochs` say "Verified" in 8 of 10 runs that met two rival changes. `sync_epochs` took the quicker node's answer, and the command ignored the failure of its next call. Both now fail. `the_quicker_of_two_rivals_…` fails without the first.

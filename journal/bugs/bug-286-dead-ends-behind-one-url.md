@@ -15,8 +15,10 @@
 
 **The test.** Those of `liars/dead_ends.rs` and `dead-ends.test.ts`, and `a_follower_leaves_a_cut_off_node_…`, failed before.
 
-**The cost.** A refusal takes a barrier and a second request, and in a stall 3.6 s more. A node of 0.2.0 is asked again without `min_height`, so its second stale refusal is believed.
+**The cost.** A refusal takes a barrier and a second request. A node of 0.2.0 is asked again without `min_height`, so its second stale refusal is believed.
 
 **Tested again.** A model that wrote none of it found two regressions in TypeScript, which stopped asking, passed the barrier, and began anew. A till offered nothing for 3.6 s, and a refusal beside a silent node took 30 s in place of 15. The barrier is now a step within one round of asking, and `dead-ends.test.ts` has both cases.
 
-**What stays open.** If every try at the barrier goes to the cut-off node too, that looks like a stall, and its refusal is believed. To go on asking would make every true refusal in a stall take the whole timeout. `a_refusal_is_not_believed_…` is expected to fail.
+**If every try at the barrier went to the cut-off node too,** that looked like a stall, and its refusal was believed. A client now goes on offering, and asking for a barrier, until one passes or a node shows that it has none. So a true refusal in a stall takes the whole timeout. `a_refusal_is_not_believed_…` was an expected failure, and TypeScript has its twin.
+
+**TypeScript could not drop a connection.** After an answer of a dead end, its next request now says `Connection: close`, ten times a second at most. The test is "a balancer of connections does not keep a payment…". A browser leaves that header out, so it needs a balancer of requests.

@@ -10,4 +10,4 @@
 
 **The cost.** None.
 
-**What remains.** Other commands do not notice a damaged earlier signature. They do not use it. `a_damaged_earlier_signature_…` is expected to fail.
+**Other commands did not notice a damaged earlier signature.** A checksum now lies beside the file, and a file that does not match it has every signature checked. So has one of 0.2.0, once. `a_damaged_earlier_signature_…` was an expected failure.
