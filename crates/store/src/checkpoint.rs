@@ -5,7 +5,7 @@ use std::io::{self, ErrorKind, Read};
 use std::path::PathBuf;
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use tidewater_chain::{Address, EpochRecord, Header, Height, Reached};
+use tidewater_chain::{Address, EpochRecord, Header, Height, Reached, Slot};
 use tidewater_ledger::{RecentNumbers, Snapshot, SpentBlock};
 use xxhash_rust::xxh3::Xxh3;
 
@@ -40,6 +40,7 @@ pub(crate) struct History {
     /// A block up to this height may have announced a change that is not among them.
     pub(crate) unchecked: Height,
     pub(crate) reached: Reached,
+    pub(crate) lasting_fence: Option<Slot>,
 }
 
 impl History {
@@ -61,7 +62,8 @@ impl History {
         let mut rest = Vec::new();
         match reader.read_to_end(&mut rest)? {
             0 => Ok(Self { unchecked: Height::MAX, ..Self::default() }),
-            _ => Self::deserialize(&mut &rest[..]),
+            // One that ends before the last field has no such fence.
+            _ => Self::deserialize_reader(&mut rest.chain(&[0][..])),
         }
     }
 }

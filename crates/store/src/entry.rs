@@ -48,6 +48,7 @@ pub(crate) enum Entry {
         certificates: Vec<Certificate>,
     },
     ChangesKnown(Height),
+    LastingFence(Slot),
 }
 
 impl Entry {

@@ -43,6 +43,7 @@ pub(super) enum Entry {
     Certificate(Certificate),
     Leading(Slot),
     Fence(Slot),
+    LastingFence(Slot),
     Revocation,
     /// The store keeps these twice, in files of their own, so no damage touches them.
     Epoch(EpochRecord),
@@ -272,6 +273,7 @@ impl Disk {
             Record::Certificate(certificate) => Entry::Certificate(certificate),
             Record::Leading(slot) => Entry::Leading(slot),
             Record::Fence(slot) => Entry::Fence(slot),
+            Record::LastingFence(slot) => Entry::LastingFence(slot),
             Record::Trust | Record::ChangesKnown(_) => return Ok(()),
             Record::Epoch(record) => Entry::Epoch(record),
             Record::Revocation => Entry::Revocation,
@@ -548,6 +550,7 @@ impl Disk {
             match entry {
                 Entry::Vote(signed) if signed.vote.slot() >= tip => recovered.votes.push(*signed),
                 Entry::Certificate(it) if it.claim.slot() >= tip => recovered.certificates.push(it.clone()),
+                Entry::LastingFence(slot) => recovered.lasting_fence = Some(*slot),
                 Entry::Leading(slot) => recovered.led = recovered.led.max(*slot),
                 _ => {}
             }

@@ -28,10 +28,11 @@ fn a_reopened_store_has_the_chain_and_what_lies_beyond_it() {
         &mut store,
         &[Record::Certificate(old), Record::Certificate(new.clone()), Record::Vote(world.vote(6))],
     );
-    append(&mut store, &[Record::Leading(12), Record::Leading(8), Record::Fence(4)]);
+    append(&mut store, &[Record::Leading(12), Record::Leading(8), Record::LastingFence(4), Record::Fence(4)]);
     world.check(&store, 5);
     let expected = Recovered {
         reached: Default::default(),
+        lasting_fence: Some(4),
         may_regain_fence: false,
         may_lack_change: false,
         outside: Default::default(),

@@ -1,7 +1,8 @@
 //! What a fence and a log vouch for, once their epoch has ended.
 //!
 //! A fence at or below the boundary block's slot shows that our earlier self stopped before the end, and so signed nothing in
-//! any later epoch. One above it shows nothing of the kind, for suffix slots go on while the next epoch votes.
+//! any later epoch. One above it shows nothing of the kind, for suffix slots go on while the next epoch votes. But the
+//! answers that set it may, and it is then a *lasting* fence.
 
 use std::sync::Arc;
 
@@ -15,8 +16,14 @@ use crate::{Counter, Note, Phase};
 
 /// Whether a log that is complete from `fence` on holds all that we have signed in the epoch that begins with `first_slot`, from
 /// there or from the fence on.
-pub(super) fn covers(cx: &Context, reached: &Reached, fence: Slot, first_slot: Slot) -> bool {
-    epoch_of(fence) >= epoch_of(first_slot) || reached.lasts_until(&cx.chain, fence)
+pub(super) fn covers(
+    cx: &Context,
+    reached: &Reached,
+    lasting: Option<Slot>,
+    fence: Slot,
+    first_slot: Slot,
+) -> bool {
+    epoch_of(fence) >= epoch_of(first_slot) || reached.lasts_until(&cx.chain, fence) || lasting == Some(fence)
 }
 
 /// Whether to wait, since a `fence` beyond the boundary block would cost a log, which our operator may yet confirm, its word for
@@ -46,11 +53,11 @@ impl Lifecycle {
         self.reached.note(tip);
     }
 
-    /// For a log that is yet to be confirmed: the last slot that was final for our earlier self, if voters have shown that to be a
+    /// Unless we have a confirmed log: the last slot that was final for our earlier self, if voters have shown that to be a
     /// window before the boundary block. It then had no proof of the end, and signed nothing later, whatever its disk is.
-    fn stopped_before_the_end(&self, cx: &Context) -> Option<Slot> {
-        let rejoin = self.rejoin().filter(|it| it.has_log_to_lose() && !it.has_confirmed_log())?;
-        let is_sure = rejoin.fence().is_some() && self.hearing.is_none() && self.hearsay.is_none();
+    pub(super) fn stopped_before_the_end(&self, cx: &Context) -> Option<Slot> {
+        let rejoin = self.rejoin().filter(|it| !it.has_confirmed_log())?;
+        let is_sure = !self.doubts_its_peers(cx, epoch_of(rejoin.fence()?));
         rejoin
             .last_receipt()
             .filter(|&slot| is_sure && self.reached.lasts_until(&cx.chain, slot + SLOTS_PER_WINDOW))
@@ -67,7 +74,7 @@ impl Lifecycle {
         self.is_member = committee.contains(cx.me);
         if let Some(last_receipt) = self.stopped_before_the_end(cx) {
             self.life = Life::Joined { first_slot, last_receipt: Some(last_receipt) };
-            self.complete_from = first_slot;
+            (self.complete_from, self.hearsay) = (first_slot, None);
             cx.effects.count(Counter::Fenced, 1);
             cx.effects.note(Note::Fenced(first_slot));
         }
@@ -76,7 +83,7 @@ impl Lifecycle {
             Life::Joined { .. } => (Some(self.complete_from), true),
             Life::Halted => return None,
         };
-        let fence = fence.filter(|&fence| covers(cx, &self.reached, fence, first_slot));
+        let fence = fence.filter(|&fence| covers(cx, &self.reached, self.lasting_fence, fence, first_slot));
         if let (Life::Joined { first_slot: voting_from, .. }, Some(fence)) = (&mut self.life, fence) {
             *voting_from = fence.max(first_slot);
             self.complete_from = *voting_from;

@@ -8,7 +8,7 @@
 use foldhash::HashSet;
 use tidewater_chain::{Stake, quorum};
 
-use self::Violation::{CannotResume, VotesTwice};
+use self::Violation::{CannotResume, MissesTheEpoch, VotesTwice};
 
 /// Those of the second epoch are numbered from just after [`SECOND_EPOCH`].
 type Window = u8;
@@ -40,6 +40,8 @@ struct Node {
     disk: Disk,
     /// From where its log claims to be complete.
     complete_from: Option<Window>,
+    /// The answers that set that fence showed that it had signed nothing in the second epoch.
+    is_lasting: bool,
     /// Its start could not read all of that, and it has passed no fence since.
     is_unread: bool,
     /// The highest certificate in its log. The proof of the first epoch's end counts as one for [`SECOND_EPOCH`].
@@ -66,6 +68,9 @@ enum Flaw {
     LeapWritesDownAFailedRead,
     LeapForgetsHowFarItHadCome,
     CrossesThoughTheBoundaryHadVotes,
+    CrossesOnlyWithALog,
+    LaterFenceLastsToo,
+    KillForgetsThatAFenceLasts,
 }
 
 #[derive(Debug, PartialEq, Eq)]
@@ -74,6 +79,8 @@ enum Violation {
     VotesTwice,
     /// One that has never lost a vote could not resume in the second epoch. A restart of all would then halt the chain for good.
     CannotResume,
+    /// One that had its answers well before the boundary does not vote in the second epoch, which may never move without it.
+    MissesTheEpoch,
 }
 
 /// Stakes are in percent, and the liar has what the honest leave.
@@ -109,6 +116,7 @@ impl Model {
             life: Life::Starting { fence: None },
             disk: Disk::Vouched,
             complete_from: Some(1),
+            is_lasting: false,
             is_unread: false,
             certified: 0,
             lasts_until: self.boundary(),
@@ -119,7 +127,7 @@ impl Model {
         while let Some(nodes) = stack.pop() {
             for (k, &node) in nodes.iter().enumerate() {
                 self.judge(node).filter(|it| sought.contains(it)).map_or(Ok(()), Err)?;
-                let faults = if k < self.failing { faults(node, self.reads_fail) } else { Vec::new() };
+                let faults = if k < self.failing { faults(self, node) } else { Vec::new() };
                 for step in self.steps(&nodes, node, k < self.failing).into_iter().chain(faults) {
                     let mut next = nodes;
                     next[k] = step;
@@ -139,13 +147,25 @@ impl Model {
             _ if node.lost == [0; 2] && node.disk != Disk::Restored && self.log_in(node, 1).is_none() => {
                 Some(CannotResume)
             }
+            Life::Starting { fence: Some(fence) } if fence == self.margin() => matches!(
+                self.cross(Node { lasts_until: self.boundary(), ..node }).life,
+                Life::Starting { .. }
+            )
+            .then_some(MissesTheEpoch),
             _ => None,
         }
     }
 
     /// From where the log of `node` claims to have all its votes in an epoch.
     fn log_in(self, node: Node, number: usize) -> Option<Window> {
-        node.complete_from.filter(|&from| epoch(from) >= number || from <= node.lasts_until)
+        node.complete_from
+            .filter(|&from| epoch(from) >= number || from <= node.lasts_until || node.is_lasting)
+    }
+
+    /// Those who gave `node` its `fence` had voted for no block beyond the window after their last certificate.
+    fn stopped_before_the_end(self, node: Node, fence: Window) -> bool {
+        fence - self.margin() + Window::from(!self.has(Flaw::CrossesThoughTheBoundaryHadVotes))
+            < node.lasts_until
     }
 
     fn is_quorum(self, nodes: &[Node; 3], counts: impl Fn(&Node) -> bool) -> bool {
@@ -181,7 +201,8 @@ impl Model {
     /// `node` once it votes on the word of a log that is complete `from` there.
     fn resume(self, node: Node, from: Window) -> Node {
         let from = from.max(self.windows(node).start() + 1);
-        self.vote(Node { complete_from: Some(from), ..node }, from, node.certified)
+        let is_lasting = node.is_lasting && node.complete_from == Some(from);
+        self.vote(Node { complete_from: Some(from), is_lasting, ..node }, from, node.certified)
     }
 
     fn steps(self, nodes: &[Node; 3], node: Node, leaps: bool) -> Vec<Node> {
@@ -215,11 +236,22 @@ impl Model {
         }
         let is_careless = self.has(Flaw::PassesASuffixFenceWithALog)
             || (node.is_unread && self.has(Flaw::PassesASuffixFenceAfterAFailedRead));
-        let keeps_log = log.is_some() && number == 0 && !is_careless;
+        let is_lasting =
+            fence.is_some_and(|it| it > node.lasts_until && self.stopped_before_the_end(node, it));
+        let keeps_log = log.is_some() && number == 0 && !is_careless && !is_lasting;
         if let Some(fence) = fence.filter(|&it| it <= highest + 1 && !(keeps_log && it > node.lasts_until)) {
             // A trusted log stays complete from where it was only if the next epoch is known, which it may or may not be.
             for complete_from in [trusted_unless(Flaw::FenceVouchesForTheLogBeforeIt), Some(fence)] {
-                let node = Node { complete_from: complete_from.or(Some(fence)), is_unread: false, ..node };
+                let is_lasting = match complete_from.filter(|&it| it != fence) {
+                    Some(_) => node.is_lasting,
+                    None => is_lasting || (node.is_lasting && self.has(Flaw::LaterFenceLastsToo)),
+                };
+                let node = Node {
+                    complete_from: complete_from.or(Some(fence)),
+                    is_lasting,
+                    is_unread: false,
+                    ..node
+                };
                 next.push(self.vote(node, fence, node.certified.max(fence - 1)));
             }
         }
@@ -234,11 +266,9 @@ impl Model {
                 let log = self.log_in(node, usize::from(!self.has(Flaw::VotesOnFromASuffixFence)));
                 log.map_or(crossed, |from| self.resume(crossed, from))
             }
-            // Those who gave it its fence had voted for no block beyond the window after their last certificate.
             Life::Starting { fence: Some(fence) }
-                if fence - self.margin()
-                    + Window::from(!self.has(Flaw::CrossesThoughTheBoundaryHadVotes))
-                    < node.lasts_until =>
+                if self.stopped_before_the_end(node, fence)
+                    && (node.complete_from.is_some() || !self.has(Flaw::CrossesOnlyWithALog)) =>
             {
                 self.resume(Node { is_unread: false, ..crossed }, 0)
             }
@@ -252,15 +282,21 @@ impl Model {
 }
 
 /// A kill, a failed read, a reboot, and the worst disks: an empty one, one fresh from `init`, and one that lacks only its votes.
-fn faults(node: Node, reads_fail: bool) -> Vec<Node> {
-    let killed = Node { life: Life::Starting { fence: None }, is_unread: false, ..node };
+fn faults(model: Model, node: Node) -> Vec<Node> {
+    let is_lasting = node.is_lasting && !model.has(Flaw::KillForgetsThatAFenceLasts);
+    let killed = Node { life: Life::Starting { fence: None }, is_lasting, is_unread: false, ..node };
     let restored = Node { disk: Disk::Restored, lost: node.voted, ..killed };
     vec![
         killed,
-        Node { is_unread: reads_fail, ..killed },
+        Node { is_unread: model.reads_fail, ..killed },
         Node { disk: if node.disk == Disk::Vouched { Disk::Rebooted } else { node.disk }, ..killed },
-        Node { complete_from: None, certified: 0, ..restored },
-        Node { complete_from: Some(1), certified: 0, ..restored },
+        Node { complete_from: None, is_lasting: false, certified: 0, ..restored },
+        Node {
+            complete_from: Some(1),
+            is_lasting: model.has(Flaw::LaterFenceLastsToo),
+            certified: 0,
+            ..restored
+        },
         restored,
     ]
 }
@@ -271,7 +307,11 @@ const SMALL: Model = Model { honest: [2, 39, 40], failing: 1, reads_fail: false,
 fn nobody_votes_twice_and_every_intact_log_resumes_across_restarts_and_a_boundary() {
     // Any two make a quorum with the liar, or the last does alone.
     for honest in [[2, 39, 40], [20, 20, 41]] {
-        assert_eq!(Model { honest, ..SMALL }.search(&[VotesTwice, CannotResume]), Ok(()), "{honest:?}");
+        assert_eq!(
+            Model { honest, ..SMALL }.search(&[VotesTwice, CannotResume, MissesTheEpoch]),
+            Ok(()),
+            "{honest:?}"
+        );
     }
 }
 
@@ -297,6 +337,7 @@ fn a_validator_votes_twice_without_any_one_part_of_the_resume_rule() {
         ResumesFromASuffixFence,
         CountsAnswersOfStarters,
         CrossesThoughTheBoundaryHadVotes,
+        LaterFenceLastsToo,
     ] {
         assert_eq!(Model { flaw: Some(flaw), ..SMALL }.search(&[VotesTwice]), Err(VotesTwice), "{flaw:?}");
     }
@@ -306,6 +347,18 @@ fn a_validator_votes_twice_without_any_one_part_of_the_resume_rule() {
 fn an_intact_log_cannot_resume_once_it_has_passed_a_fence_among_the_suffix_blocks() {
     let flaw = Some(Flaw::PassesASuffixFenceWithALog);
     assert_eq!(Model { flaw, ..SMALL }.search(&[CannotResume]), Err(CannotResume));
+}
+
+#[test]
+fn an_intact_log_cannot_resume_if_it_does_not_record_that_its_fence_lasts() {
+    let flaw = Some(Flaw::KillForgetsThatAFenceLasts);
+    assert_eq!(Model { flaw, ..SMALL }.search(&[CannotResume]), Err(CannotResume));
+}
+
+#[test]
+fn an_empty_disk_misses_the_next_epoch_if_only_a_log_may_cross_on_answers() {
+    let flaw = Some(Flaw::CrossesOnlyWithALog);
+    assert_eq!(Model { flaw, ..SMALL }.search(&[MissesTheEpoch]), Err(MissesTheEpoch));
 }
 
 #[test]

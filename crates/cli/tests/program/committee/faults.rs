@@ -1,6 +1,9 @@
 //! Kills, reboots and lost disks around a change.
 
 use std::ops::Range;
+use std::time::Duration;
+
+use rustix::process::Signal;
 
 use crate::chain::Chain;
 use crate::common::eventually;
@@ -115,4 +118,33 @@ fn a_member_that_slept_until_all_its_peers_had_gone_finds_the_new_ones_through_i
     chain.set(1, &format!("sources = ['127.0.0.1:{}']", chain.port(2)));
     chain.start(1..2);
     chain.votes_in(1, 1..3);
+}
+
+/// The activation delay is shorter than the way to a fence. The two who make blocks run in turn until the others have their answers.
+#[test]
+fn an_epoch_begins_though_it_needs_those_who_have_just_lost_a_disk_or_a_machine_or_been_restored() {
+    let mut chain = Chain::prepare_with(&[9_000, 9_000, 6, 6, 6], 0, "--replay-window 8");
+    chain.launch();
+    chain.back_up(2..3);
+    chain.propose("--stake v0=1 --stake v1=1", 0..5);
+    let _enact = chain.folder.spawn(&chain.enactment(), "enact.log");
+    eventually("the change is final", || chain.status(0)["boundary_height"].is_u64());
+    chain.freeze(1);
+    chain.kill(2..5);
+    chain.restore(2..3);
+    chain.each(3..4, "rm -r v#/data");
+    chain.replace_machine(4);
+    chain.start(2..5);
+    chain.lack_logs(2..5);
+    let mut frozen = 1;
+    eventually("all have their answers", || {
+        chain.freeze(1 - frozen);
+        chain.signal(frozen, Signal::CONT);
+        frozen = 1 - frozen;
+        std::thread::sleep(Duration::from_secs(1));
+        (2..5).all(|id| chain.status(id)["phase"] == "observing")
+    });
+    chain.signal(frozen, Signal::CONT);
+    chain.votes_in(1, 0..5);
+    chain.convicts_nobody(0..5);
 }
