@@ -123,6 +123,9 @@ pub struct Status {
     /// Whether it has yet to vote, and its log is missing, damaged or old. It then needs a chain that moves without it.
     #[serde(default)]
     pub lacks_log: bool,
+    /// The epoch of a validator's `trusted_hash`, while it cannot tell whether that has begun. It neither votes nor serves meanwhile.
+    #[serde(default)]
+    pub awaited_epoch: Option<u32>,
     /// Whose answers are lacking, if it has restarted, can vote only from its log, and cannot yet trust that.
     pub unanswered: Option<Unanswered>,
     /// How its links with the other validators stand. A follower has none.

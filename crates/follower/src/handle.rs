@@ -104,6 +104,7 @@ impl Handle {
             pending: pending as u64,
             stall: None,
             lacks_log: false,
+            awaited_epoch: None,
             membership: None,
             handed_over_percent: None,
             dropping_waits_at_percent: None,

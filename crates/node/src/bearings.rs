@@ -103,14 +103,11 @@ impl Bearings {
         let trusted = config.trusted_hash.and_then(|hash| number_of(&self.chain, hash));
         // A newcomer has no vote before its epoch, and needs the leavers until that has begun.
         let awaited = trusted.filter(|&it| it > self.begun && (lacks_log || it > admitted));
-        if let Some(epoch) = awaited {
-            tracing::warn!(
-                epoch,
-                "it neither votes nor serves before the epoch of `trusted_hash`; if that has not begun, remove the setting"
-            );
-        }
+        // The block that announces an epoch is final in the one before.
+        let announcer = self.chain.latest_epoch().number.saturating_sub(1);
+        let begun = awaited.map_or(self.begun, |it| it.min(announcer));
         let compares_histories = lacks_log && self.is_absence_long && trusted.is_none();
-        Ok(Outside { absence, begun: awaited.unwrap_or(self.begun), compares_histories })
+        Ok(Outside { absence, begun, trusted: awaited.filter(|&it| it > begun), compares_histories })
     }
 
     fn await_answer(&mut self, config: &Config, report: impl FnOnce()) -> Result<()> {

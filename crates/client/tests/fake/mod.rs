@@ -336,6 +336,7 @@ async fn status(State(conduct): State<Conduct>) -> Json<Status> {
         pending: 0,
         stall: None,
         lacks_log: false,
+        awaited_epoch: None,
         membership: None,
         handed_over_percent: None,
         dropping_waits_at_percent: None,

@@ -53,6 +53,7 @@ pub(super) fn describe(
             first_round: stall.first_round.into_iter().map(tally).collect(),
         }),
         lacks_log: status.lacks_log,
+        awaited_epoch: status.awaited_epoch,
         unanswered: status.unanswered.map(|it| Unanswered {
             validators: it.validators,
             answered_stake: it.answered_stake,
@@ -99,6 +100,11 @@ pub(super) fn check_health(
                 "the path's MTU is too small: long datagrams vanish on the way to {}% of the stake",
                 percent(beyond_mtu)
             ),
+        ))
+    } else if let Some(epoch) = status.awaited_epoch {
+        Err(explain(
+            Code::CatchingUp,
+            format!("it cannot tell yet whether epoch {epoch}, of its `trusted_hash`, has begun"),
         ))
     } else if !status.serving || behind > NEAR_TIP_SLOTS.into() {
         Err(explain(

@@ -1,15 +1,39 @@
 //! Keeps retired keys from leading a validator that is behind onto a history of their own.
 
-use tidewater_chain::{EpochNumber, ValidatorId, epoch_of};
+use tidewater_chain::{EpochNumber, Slot, ValidatorId, epoch_of};
 
-use super::Lifecycle;
+use super::{Lifecycle, Rejoin};
 use crate::context::Context;
 use crate::peers::Peers;
-use crate::{EpochMessage, Halt, Message};
+use crate::{EpochMessage, Halt, Message, Welcome};
 
 impl Lifecycle {
     pub(crate) fn on_begun(&mut self, epoch: EpochNumber) {
         self.begun = self.begun.max(epoch);
+    }
+
+    /// The epoch of our trusted hash, while we cannot tell whether it has begun.
+    pub(crate) fn awaited_epoch(&self) -> Option<EpochNumber> {
+        self.awaited.as_ref().map(|it| it.epoch)
+    }
+
+    /// We neither vote nor serve in an earlier one.
+    pub(super) fn earliest_epoch(&self) -> EpochNumber {
+        self.begun.max(self.awaited_epoch().unwrap_or(0))
+    }
+
+    /// Takes an answer to a hello, whatever its sender's epoch or seat.
+    pub(crate) fn on_any_welcome(&mut self, from: ValidatorId, welcome: &Welcome) {
+        self.awaited.iter_mut().for_each(|it| it.on_welcome(from, welcome));
+    }
+
+    /// To be called on every tick, with the first slot of our epoch.
+    pub(super) fn ask_if_begun(&mut self, cx: &mut Context, first_slot: Slot) {
+        if let Some(epoch) = self.awaited_epoch().filter(|&it| epoch_of(first_slot) >= it.into()) {
+            self.on_begun(epoch);
+        }
+        let has_confirmed_log = self.rejoin().is_some_and(Rejoin::has_confirmed_log);
+        self.awaited.take_if(|it| it.epoch <= self.begun || it.advance(cx, has_confirmed_log));
     }
 
     /// Whether to drop a `message` that could do so.
@@ -27,8 +51,9 @@ impl Lifecycle {
 
     /// Whether `peer` has no seat in an epoch that has begun, and that our ledger has yet to reach, or in any later one.
     fn has_retired(&self, cx: &Context, peer: ValidatorId) -> bool {
-        epoch_of(cx.tip_slot) < self.begun.into()
-            && !cx.chain.epochs().skip(self.begun as usize).any(|it| it.committee.contains(peer))
+        let begun = self.earliest_epoch();
+        epoch_of(cx.tip_slot) < begun.into()
+            && !cx.chain.epochs().skip(begun as usize).any(|it| it.committee.contains(peer))
     }
 
     /// To be called on every tick.

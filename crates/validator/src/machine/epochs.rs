@@ -109,6 +109,8 @@ impl Validator {
     pub(super) fn sort_message(&mut self, from: ValidatorId, message: Message) {
         if let Message::Epoch(crate::EpochMessage::Status { known, hash, .. }) = message {
             self.lifecycle.on_status(from, known, hash);
+        } else if let Message::Welcome(welcome) = &message {
+            self.lifecycle.on_any_welcome(from, welcome);
         }
         if self.lifecycle.shuns(&self.cx, from, &message) {
             return;

@@ -107,6 +107,35 @@ fn a_trusted_hash_guards_a_log_that_ends_before_the_boundary() {
     starts_and_stands(&mut chain);
 }
 
+/// The old epoch needs both founders, and the new one needs the newcomer.
+#[test]
+fn a_trusted_hash_that_is_set_too_soon_holds_up_no_validator_once_that_epochs_members_run() {
+    let mut chain = Chain::prepare_with(&[1, 1], 1, "");
+    chain.launch();
+    chain.enroll(2, "v2");
+    chain.propose("--remove v0 --admit 2.json=1", 0..3);
+    let hash = chain.folder.json(&chain.enactment())["hash"].clone();
+    chain.init(2..3);
+    chain.goes_on();
+    chain.kill(0..2);
+    (0..3).for_each(|id| chain.set(id, &format!("trusted_hash = {hash}")));
+    chain.start(0..2);
+    eventually("it waits", || chain.status(1)["awaited_epoch"] == 1);
+    chain.explains(1, &["`trusted_hash` is that of epoch 1"]);
+    chain.start(2..3);
+    chain.votes_in(0, 0..2);
+}
+
+/// A limit: it reads and hears just what it would on a chain that those keys still ran.
+#[test]
+#[should_panic(expected = "it follows the false chain")]
+fn retired_keys_do_not_mislead_a_new_machine_that_hears_nobody_else() {
+    let (mut chain, _) = beside_a_false_chain();
+    chain.replace_machine(VICTIM);
+    chain.start(VICTIM..HONEST);
+    stands_until(&mut chain, |_| false);
+}
+
 #[test]
 fn a_retired_source_does_not_outweigh_an_honest_peer() {
     let (mut chain, _) = beside_a_forged_change();

@@ -56,7 +56,7 @@ fn a_log_outlasts_a_boundary_that_it_has_leapt_over_only_if_its_fence_cannot_lie
     }
 }
 
-/// Of the last block before its fence, and from the boundary block on, it has only the certificates.
+/// Of the last block before its fence, it has only the certificate. The slots after the boundary block are skipped.
 fn at_a_fence_near_the_boundary(log: &Recovered, windows_beyond: u64) -> (Starter, Slot) {
     let mut starter = Starter::with(&[1; 9], log);
     announce_changes(&starter.0, 1);
@@ -66,7 +66,7 @@ fn at_a_fence_near_the_boundary(log: &Recovered, windows_beyond: u64) -> (Starte
     for block in starter.0.empty_blocks(fence - 1) {
         let slot = block.id().slot;
         if slot >= answered {
-            starter.0.certify(Claim::FastFinal(block.id()));
+            starter.0.certify(if slot > boundary { Claim::Skip(slot) } else { Claim::FastFinal(block.id()) });
         }
         if slot < (fence - 1).min(boundary) {
             starter.0.blocks.executor.finalize(&block).unwrap();
@@ -191,4 +191,30 @@ fn one_that_lacks_the_boundary_block_has_not_caught_up_however_near_the_next_fin
         starter.after(0);
     }
     assert_eq!(starter.1.phase(), Phase::Observing);
+}
+
+#[test]
+fn a_trusted_epoch_is_awaited_until_three_fifths_of_its_stake_answer_from_an_earlier_one() {
+    let earlier = Welcome { nonce: NONCE - 1, ..STARTING };
+    let (later, stale) = (Welcome { voted: FIRST - 1, ..earlier.clone() }, Welcome { nonce: 0, ..STARTING });
+    let cases = [
+        (true, 2, &earlier, false),
+        (true, 1, &earlier, true),
+        (false, 2, &earlier, true),
+        (false, 3, &earlier, false),
+        (true, 4, &later, true),
+        (true, 4, &stale, true),
+    ];
+    for (is_anchored, peers, answer, waits) in cases {
+        let (bench, outside) = (Bench::new(&[1; 5]), Outside { trusted: Some(1), ..Outside::default() });
+        announce_changes(&bench, 1);
+        let log = Recovered { fence: Some(0), is_anchored, outside, ..Recovered::default() };
+        let ours = Lifecycle::new(&bench.cx, &bench.committee, NONCE, &log);
+        let mut starter = Starter(bench, ours);
+        starter.hear(1..=4, &STARTING);
+        (1..=peers).for_each(|peer| starter.1.on_any_welcome(peer, answer));
+        starter.after(0);
+        let found = (starter.1.awaited_epoch().is_some(), starter.1.phase() == Phase::CatchingUp);
+        assert_eq!(found, (waits, waits), "{is_anchored}, {peers} say {answer:?}");
+    }
 }
