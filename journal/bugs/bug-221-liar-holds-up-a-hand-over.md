@@ -13,4 +13,6 @@ There the honest holders had 15%, and a liar made it 23%. It then said that its 
 
 **The cost.** Until 60% of a new committee holds a volume, leaked keys of the one before could make a newcomer keep a catalogue with fewer certificates. Before, that ended at 20%.
 
-**On a moving chain.** The leap over a block that does not come now needs the chain to stand. So a validator that the chain does not need stays behind a lost block until it lacks more than it has, as a model that tested this found. The fix to try is to drop that condition, and rely on the time that the block gets after the snapshot has come.
+**On a moving chain.** The leap over a block that does not come needed the chain to stand. So a validator that the chain did not need stayed behind a lost block until it lacked more than it had, as a model that tested this found.
+That condition is gone. The 11 s that the block gets after the snapshot has come are enough, and `a_long_fault_of_the_network_makes_nobody_give_up_its_blocks` still passes. A snapshot is now also dropped if the ledger moved while it was being unpacked.
+`a_sleeper_leaps_over_a_lost_block_while_the_chain_moves_without_it` fails without the fix. The cost is that one which gets pages but no block for 55 s leaps, and must rebuild its shares.

@@ -29,3 +29,5 @@ Now the chain must stand too, blocks do not give way to that snapshot, and it is
 | Save one only in a stall | A power cut comes first, as in 3871774 |
 
 **What remains.** All may restart before any has saved a snapshot beyond the lost blocks, as just after an upgrade. Then the blocks must be restored from a follower.
+A new snapshot of the standing ledger would not help: the chain needs the newcomer, so those who have a ledger are under 60%, and cannot certify it. The newcomer could take it on the word of a fifth, and then add its own.
+We chose not to, for a fifth could then write any balance, which now takes 60%. `a_needed_sleeper_joins_though_nobody_has_saved_a_snapshot` is expected to fail.

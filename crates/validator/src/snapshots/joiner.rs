@@ -3,7 +3,7 @@
 //! Whenever that does not go well, the blocks are fetched as if there were no snapshots.
 
 use rand::Rng;
-use tidewater_chain::{Header, Height, Manifest, Slot, SnapshotCertificate, ValidatorId, ValidatorSet};
+use tidewater_chain::{Header, Height, Manifest, SnapshotCertificate, ValidatorId, ValidatorSet};
 use tidewater_ledger::Ledger;
 use tidewater_snapshot::{Download, Fragment, Request, Work};
 
@@ -32,9 +32,9 @@ pub(super) struct Joiner {
     attesters: ValidatorSet,
     /// The snapshots that no peer has given us. They get another try once we have found no other until that time.
     given_up: (Vec<Height>, Time),
-    /// Our ledger's height and the last final slot, and since when both have stood while we lack a final block.
-    waiting: ((Height, Slot), Time),
-    /// The snapshot is wanted only because of that. Blocks do not give way to it, and it is dropped if either moves.
+    /// Our ledger's height, and since when that has stood while we lack a final block.
+    waiting: (Height, Time),
+    /// The snapshot is wanted only because of that. Blocks do not give way to it, and it is dropped if the ledger moves.
     is_last_resort: bool,
 }
 
@@ -109,11 +109,11 @@ impl Joiner {
         // One that hears nobody has no reason to think that a block is lost.
         let is_alone =
             || view.peers.all().iter().all(|&it| view.peers.presence().is_out_of_contact(cx.now, it));
-        if lag == 0 || (tip.height, finalized) != self.waiting.0 || is_cut_short || is_alone() {
-            self.waiting = ((tip.height, finalized), cx.now);
-            if self.is_last_resort && !matches!(self.stage, Stage::Restoring(_)) {
-                self.stage = Stage::Idle;
-            }
+        if lag == 0 || tip.height != self.waiting.0 || is_cut_short || is_alone() {
+            self.waiting = (tip.height, cx.now);
+        }
+        if self.is_last_resort && !self.is_stuck(cx) && !matches!(self.stage, Stage::Restoring(_)) {
+            self.stage = Stage::Idle;
         }
         self.give_up_if_due(cx);
         // No fewer slots than blocks lie between.

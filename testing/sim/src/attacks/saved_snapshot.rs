@@ -67,6 +67,32 @@ fn a_sleeper_turns_to_an_older_snapshot_if_nobody_has_saved_the_latest() {
     });
 }
 
+/// A known issue: those who have the ledger are too few to certify a snapshot.
+#[test]
+#[should_panic(expected = "the chain stands")]
+fn a_needed_sleeper_joins_though_nobody_has_saved_a_snapshot() {
+    goes_on(2, |world| world.hosts.iter_mut().for_each(|host| host.disk.snapshot = Default::default()));
+}
+
+#[test]
+fn a_sleeper_leaps_over_a_lost_block_while_the_chain_moves_without_it() {
+    let plan =
+        Plan { replay_window: 8, transfers_per_s: 10, heal_at: 999 * SECOND, ..Plan::calm(0, vec![1; 5]) };
+    let cluster = Cluster::new(&plan);
+    let mut world = World::new(&plan, &cluster, false);
+    run_for(&mut world, 90);
+    world.crash(SLEEPER).unwrap();
+    run_for(&mut world, 5);
+    world.network.weather.censored = Some(|_, it| match it {
+        Message::WantBlock(Header(block) | Segment { block, .. }) => block.slot < 240,
+        other => matches!(other, Message::Archive(_)),
+    });
+    world.restart(SLEEPER, None).unwrap();
+    run_for(&mut world, 65);
+    assert!(status(&world, SLEEPER).serving, "it stays behind");
+    assert!(world.hosts[SLEEPER].disk.base() > 0, "no block was lost");
+}
+
 /// No block is lost. The sleeper gets neither blocks nor pages for 50 s, and then the pages a little sooner.
 #[test]
 fn a_long_fault_of_the_network_makes_nobody_give_up_its_blocks() {
