@@ -46,4 +46,15 @@
 The question after a gap holds back timeouts, leading and answers, but not the vote for a block that has been executed. Fetching the gap's blocks takes longer than an answer, unless the network orders them otherwise.
 
 **What a model that tested this found.** A devnet stood under a new host name, for it confirms its own disks. The package could write its note only on the data's disk, and now has `/etc/tidewater/voted`. A tally that 0.2.0 had left beside a new folder belied a sound anchor, so only one of the same log counts.
-Still open: `rsync --inplace --delete` of the anchor's folder takes the tally back too, as a snapshot does. And a folder that only 0.2.0 has run on names no machine, so it needs no `--left`.
+A folder that only 0.2.0 has run on names no machine, so it needs no `--left`. It has the very bytes that it would have after a reboot.
+
+**A restore in place that deletes.** `rsync --inplace --delete` of the anchor's folder took the tally back too, and an old log resumed. But no such tool can rename a folder back: it deletes the new name, and makes another folder with the old one.
+So the name now holds a checksum of its own folder's time of birth, which a rename and `chown` keep. A tally that is a copy, with no true one beside it, belies the anchor. That also closes a `cp` over an anchor that had since gone on to another log.
+
+A backup may have no tally, for that is hidden and empty. Then the anchor's times decide after all: each write sets both to the same instant, and a restore sets only one. So an anchor of 0.2.0 that is given to another user just before the upgrade needs a fence or `confirm`.
+`an_anchor_that_is_restored_in_place_vouches_for_nothing_…` fails without the fix. A restore that has no tally, deletes the true one, and keeps no times still passes, for it leaves just what a run of 0.2.0 does.
+
+**Looked at again, and not done.**
+
+- *Hold back every vote while the question after a gap is open.* A network that can delay the answers beyond the blocks can also delay them for 2.2 s, after which the validator must vote.
+- *A second tally in memory, for an anchor on a device.* It would show a rollback of that device only until the next reboot, and outlasting one is what the device is for. The only memory that every run of a key shares is open to all users.

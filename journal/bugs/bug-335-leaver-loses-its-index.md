@@ -11,3 +11,5 @@
 **The cost.** Such a chain admits nobody during any hand-over, even if the index is that of a leaver of long ago. `--force` goes ahead.
 
 **Still open.** The protocol still frees the index at once, so a proposal that is posted in another way passes. To hold an index back takes a new protocol number. `a_leaver_keeps_its_index_while_it_hands_over` is expected to fail.
+
+We did not spend a protocol number on that. A release is not on the chain, so a rule could only count epochs or blocks. An epoch can take eight minutes and a hand-over days, so the test would pass and the bug would stay.

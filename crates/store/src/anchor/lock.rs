@@ -162,8 +162,14 @@ impl AnchorLock {
         let (place, seeds, reads) =
             (Place::new(owner, folder)?, Seeds::new(owner, folder)?, folder.reads.clone());
         let mut held = Held::take(&place, seeds, &reads, purpose)?;
-        let (tally, folder) = (Tally::read(&place.dir, &place.path)?, super::folder_id(folder.label.salt));
-        if let Some(mark) = held.mark.as_mut().filter(|it| tally.belies(Count::of(held.seal.mask, **it))) {
+        let tally = Tally::read(&place.dir, &place.path, owner.key_id())?;
+        let (file, folder) =
+            (held.file.0.metadata().context("read", &place.path)?, super::folder_id(folder.label.salt));
+        let says = held.mark.map(|it| Count::of(held.seal.mask, it));
+        if purpose == Purpose::Init && says.is_some_and(|it| tally.is_of_another_key(it)) {
+            (held.mark, held.had_vote) = (None, false);
+        }
+        if let Some(mark) = held.mark.as_mut().filter(|_| says.is_some_and(|it| tally.belies(it, &file))) {
             tracing::warn!(path = %place.path.display(), "an old copy was written over the anchor, so it vouches for nothing");
             (mark.is_left_behind, mark.has_voted) = (true, true);
         }

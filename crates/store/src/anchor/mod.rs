@@ -70,6 +70,11 @@ impl Owner {
         self.anchors.join(format!("{chain}-{}", self.validator))
     }
 
+    /// Tells its key from the others that have had its index, and gives no secret away.
+    fn key_id(&self) -> u64 {
+        checksum(0, &Hash::of(&[b"tidewater/tally", &self.former_secret.0]).0)
+    }
+
     /// How long ago its anchor last followed a log with votes. That is for ever, if it shows none.
     pub fn absence(&self, chain: Hash) -> Duration {
         let since_vote = || {

@@ -1,17 +1,21 @@
 //! The name of an empty folder beside the anchor, which repeats how far the anchor has come.
 //!
-//! A backup that is copied over the anchor keeps the file, and so passes its seal. But copying takes no name away.
+//! A backup that is copied over the anchor keeps the file, and so passes its seal. But it cannot rename this folder back. It can
+//! only make another with the old name, and a name says which folder it was given to.
 
-use std::fs::{self, DirBuilder};
-use std::os::unix::fs::DirBuilderExt;
+use std::fs::{self, DirBuilder, Metadata};
+use std::io;
+use std::os::unix::fs::{DirBuilderExt, MetadataExt};
 use std::path::{Path, PathBuf};
+use std::time::UNIX_EPOCH;
 
 use super::Mark;
 use crate::error::{Context, Result};
 use crate::files::{if_present, list};
+use crate::seal::{checksum, encode};
 use crate::segments::Position;
 
-/// What a name says.
+/// How far an anchor has come.
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
 pub(super) struct Count {
     /// Tells the anchor's file from others that have had its name.
@@ -25,13 +29,25 @@ impl Count {
         Self { file, folder: mark.folder, end: mark.end }
     }
 
-    fn parse(text: &str) -> Option<Self> {
-        let [file, folder, end] = Vec::from_iter(text.split('-'))[..] else { return None };
-        Some(Self { file: file.parse().ok()?, folder: folder.parse().ok()?, end: end.parse().ok()? })
-    }
-
     fn leads_to(self, later: Self) -> bool {
         (self.file, self.folder) == (later.file, later.folder) && self.end <= later.end
+    }
+}
+
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+struct Name {
+    count: Count,
+    /// Tells the keys apart that have had the anchor's index.
+    key: u64,
+    /// Tells the folder that was given this name from a copy.
+    birth: u64,
+}
+
+impl Name {
+    fn parse(text: &str) -> Option<Self> {
+        let [file, folder, end, key, birth] = Vec::from_iter(text.split('-'))[..] else { return None };
+        let count = Count { file: file.parse().ok()?, folder: folder.parse().ok()?, end: end.parse().ok()? };
+        Some(Self { count, key: key.parse().ok()?, birth: birth.parse().ok()? })
     }
 }
 
@@ -39,43 +55,87 @@ impl Count {
 pub(super) struct Tally {
     dir: PathBuf,
     prefix: String,
-    counts: Vec<Count>,
+    key: u64,
+    names: Vec<Name>,
+    /// Those that a restore has made.
+    copies: Vec<Name>,
 }
 
 impl Tally {
-    pub(super) fn read(dir: &Path, anchor: &Path) -> Result<Self> {
+    /// That of the `anchor` in `dir`, for the `key` that is taking it.
+    pub(super) fn read(dir: &Path, anchor: &Path, key: u64) -> Result<Self> {
         let prefix = format!(".{}.reached-", anchor.file_name().unwrap_or_default().display());
-        let counts = list(dir, |name| Count::parse(name.strip_prefix(&prefix)?))?;
-        Ok(Self { dir: dir.into(), prefix, counts })
+        let found = list(dir, |name| Name::parse(name.strip_prefix(&prefix)?))?;
+        let mut it = Self { dir: dir.into(), prefix, key, names: Vec::new(), copies: Vec::new() };
+        for name in found {
+            let path = it.path(name);
+            let is_copy = birth(&path).context("read", &path)? != name.birth;
+            if is_copy { it.copies.push(name) } else { it.names.push(name) }
+        }
+        Ok(it)
     }
 
-    /// Whether the very file has come further in the same log than it `says`. Release 0.2.0 may have moved it on to another.
-    pub(super) fn belies(&self, says: Count) -> bool {
-        self.counts.iter().any(|it| *it != says && says.leads_to(*it))
+    /// Whether the very `file` has been put back to what it `says`.
+    pub(super) fn belies(&self, says: Count, file: &Metadata) -> bool {
+        let is_of_log = |it: &&Name| (it.count.file, it.count.folder) == (says.file, says.folder);
+        match self.names.iter().filter(is_of_log).map(|it| it.count.end).max() {
+            Some(end) => end > says.end,
+            // Release 0.2.0 keeps no tally. But each write gives the file the same two times, and a restore can set only one.
+            None => {
+                self.copies.iter().any(|it| is_of_log(&it))
+                    || (file.mtime(), file.mtime_nsec()) != (file.ctime(), file.ctime_nsec())
+            }
+        }
+    }
+
+    /// Whether another key has written what the anchor `says`.
+    pub(super) fn is_of_another_key(&self, says: Count) -> bool {
+        matches!(self.names[..], [it] if it.key != self.key && it.count.leads_to(says))
     }
 
     /// To be called before the anchor says `next`.
     pub(super) fn make_way(&mut self, next: Count) -> Result<()> {
-        for path in self.counts.iter().filter(|it| !it.leads_to(next)).map(|&it| self.path(it)) {
+        for path in self.names.iter().filter(|it| !it.count.leads_to(next)).map(|&it| self.path(it)) {
             if_present(fs::remove_dir(&path)).context("remove", &path)?;
         }
-        self.counts.retain(|it| it.leads_to(next));
+        self.names.retain(|it| it.count.leads_to(next));
         Ok(())
     }
 
     /// To be called after that. The anchor is sound without a tally, so a lack of room for one stops nothing.
-    pub(super) fn follow(&mut self, next: Count) {
-        let (last, path) = (self.counts.pop(), self.path(next));
-        std::mem::take(&mut self.counts).into_iter().for_each(|old| drop(fs::remove_dir(self.path(old))));
-        let moved = last.map_or(Ok(None), |last| if_present(fs::rename(self.path(last), &path)));
-        self.counts.extend(match moved {
-            Ok(Some(())) => Some(next),
-            Ok(None) => DirBuilder::new().mode(0o755).create(&path).ok().map(|()| next),
+    pub(super) fn follow(&mut self, count: Count) {
+        let last = self.names.pop();
+        let others = [std::mem::take(&mut self.names), std::mem::take(&mut self.copies)].concat();
+        others.into_iter().for_each(|old| drop(fs::remove_dir(self.path(old))));
+        let moved =
+            last.map_or(Ok(None), |last| if_present(self.rename(&self.path(last), count, last.birth)));
+        self.names.extend(match moved {
+            Ok(Some(next)) => Some(next),
+            Ok(None) => self.create(count).ok(),
             Err(_) => last,
         });
     }
 
-    fn path(&self, Count { file, folder, end }: Count) -> PathBuf {
-        self.dir.join(format!("{}{file}-{folder}-{end}", self.prefix))
+    fn create(&self, count: Count) -> io::Result<Name> {
+        let draft = self.dir.join(format!("{}draft", self.prefix));
+        if_present(fs::remove_dir(&draft))?;
+        DirBuilder::new().mode(0o755).create(&draft)?;
+        self.rename(&draft, count, birth(&draft)?)
     }
+
+    fn rename(&self, from: &Path, count: Count, birth: u64) -> io::Result<Name> {
+        let name = Name { count, key: self.key, birth };
+        fs::rename(from, self.path(name)).map(|()| name)
+    }
+
+    fn path(&self, Name { count: Count { file, folder, end }, key, birth }: Name) -> PathBuf {
+        self.dir.join(format!("{}{file}-{folder}-{end}-{key}-{birth}", self.prefix))
+    }
+}
+
+/// The inode's number counts only where no time is kept, for an overlay may give a folder another.
+fn birth(path: &Path) -> io::Result<u64> {
+    let folder = path.symlink_metadata()?;
+    let born = folder.created().ok().and_then(|at| at.duration_since(UNIX_EPOCH).ok());
+    Ok(checksum(0, &encode(&born.map_or(folder.ino().into(), |it| it.as_nanos()))))
 }

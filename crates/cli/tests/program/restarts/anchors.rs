@@ -291,3 +291,18 @@ fn a_validator_that_could_not_write_at_its_start_can_be_confirmed_once_it_can() 
     });
     goes_on_when_confirmed(&mut chain);
 }
+
+/// An anchor is named by the index alone.
+#[test]
+fn a_new_key_can_init_on_the_machine_of_its_indexes_former_holder() {
+    use tidewater_chain::Hash;
+    use tidewater_store::Owner;
+
+    let mut chain = Chain::launched(1);
+    chain.kill(0..1);
+    chain.each(0..1, "rm -rf v#/data v#/.tidewater-*");
+    chain.folder.fails(&Chain::on(0, "init"), &["has voted"]);
+    let rules = tidewater_chain::Chain::from_json(chain.folder.read("genesis.json").as_bytes()).unwrap();
+    let heir = Owner { former_secret: Hash::of(&[b"another key"]), ..Owner::new(0, chain.folder.anchors()) };
+    tidewater_store::init_as(Some(&heir), chain.folder.path("heir"), &rules).unwrap();
+}

@@ -1,8 +1,7 @@
 //! What is still wrong. The README describes each.
 
 use tidewater_chain::testing::{TestChain, entry};
-use tidewater_chain::{Change, Hash, MAX_VALIDATORS, Member, Parameter};
-use tidewater_store::Owner;
+use tidewater_chain::{Change, MAX_VALIDATORS, Member, Parameter};
 
 use super::chain::Chain;
 use crate::common::eventually;
@@ -16,17 +15,6 @@ fn one_that_restarts_in_a_stall_gives_a_balance_of_any_age() {
     eventually("it has read its log", || chain.status(0)["height"].as_u64() >= Some(1));
     let path = format!("/v1/accounts/{}?min_height=0", chain.folder.ok("address shop.key"));
     assert!(!chain.get(0, &path).contains("catching_up"), "it withholds a balance of any age");
-}
-
-/// An anchor is named by the index alone.
-#[test]
-#[should_panic(expected = "HasVoted")]
-fn a_new_key_can_init_on_the_machine_of_its_indexes_former_holder() {
-    let mut chain = Chain::launched(1);
-    chain.kill(0..1);
-    let rules = tidewater_chain::Chain::from_json(chain.folder.read("genesis.json").as_bytes()).unwrap();
-    let heir = Owner { former_secret: Hash::of(&[b"another key"]), ..Owner::new(0, chain.folder.anchors()) };
-    tidewater_store::init_as(Some(&heir), chain.folder.path("heir"), &rules).unwrap();
 }
 
 #[test]

@@ -31,7 +31,9 @@ fn move_and_come_back(leave: &str, come_back: &str) -> (Chain, Noted) {
 #[test]
 #[should_panic(expected = "the chain has forked")]
 fn keys_that_come_back_to_machines_which_kept_their_anchors_fork_nothing() {
-    let (mut chain, noted) = move_and_come_back("mv {} {}-kept", "mv {}-kept {}");
+    let leave = "cd $(dirname {}) && mkdir kept# && mv {} .*-#.reached-* kept#";
+    let come_back = "cd $(dirname {}) && rm -rf .*-#.reached-* && mv kept#/* kept#/.*.reached-* .";
+    let (mut chain, noted) = move_and_come_back(leave, come_back);
     chain.start(0..6);
     chain.keeps(0, &noted);
 }
