@@ -12,4 +12,8 @@
 
 **The cost.** Up to two more snapshots in a validator's memory. Strangers can take both loans, and a follower then fares as before.
 
-**Again, beside another client.** A model that tested the fix, and wrote none of it, took both loans by asking for one bundle a second, and no follower started in 160 s. Now the loans go to the snapshots of which the most different bundles were sent in the last 20 s. `a_download_gets_and_keeps_a_loan_beside_clients_that_read_no_further` fails without that. One loan for each address would not help a follower that shares its address, and to end idle loans would hand them back to the same client. A third download that is slower than two others still has no loan, and `three_snapshots_can_be_fetched_at_once` is expected to fail.
+**Again, beside another client.** A model that tested the fix, and wrote none of it, took both loans by asking for one bundle a second, and no follower started in 160 s. Now the loans go to the snapshots of which the most different bundles were sent in the last 20 s. `a_download_gets_and_keeps_a_loan_beside_clients_that_read_no_further` fails without that. One loan for each address would not help a follower that shares its address, and to end idle loans would hand them back to the same client.
+
+**A third download** that was slower than two others had no loan. But the limit is there for memory, so it now counts only what costs any. A snapshot that the validator still keeps is lent freely, and small ones are up to about 70 MB together.
+With the default replay window, two loans beyond the validator's own are all that fit into two minutes, so none is ousted. `three_snapshots_can_be_fetched_at_once` was the expected failure.
+With a short window and a large ledger the slowest still loses, for memory must have a bound. There four snapshots can now be on loan, if no request comes to oust two, until their time is up.

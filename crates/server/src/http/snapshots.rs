@@ -25,43 +25,59 @@ pub(super) const BUNDLES_WAITING: usize = 6;
 
 /// For so long after its first bundle was asked for, a snapshot can be fetched even if the validator has gone on to later ones.
 pub const SNAPSHOT_LOAN: Duration = Duration::from_secs(120);
-/// Each can come to hold as much memory as the ledger.
+/// Beyond the validator's own snapshots. Each can come to hold as much memory as the ledger.
 const MOST_LOANS: usize = 2;
+/// There may be more while they have no more bundles than this together, which is about 70 MB.
+const SMALL_LOANS_BUNDLES: u32 = 100;
 /// The loans go to the snapshots of which the most different bundles were sent in so long. A follower waits no longer for one.
 const DEMAND_SPAN: Duration = Duration::from_secs(20);
 
 /// The snapshots that are being fetched.
-#[derive(Clone, Default)]
+#[derive(Clone)]
 pub(super) struct Loans(Arc<Mutex<Book>>);
+
+impl Default for Loans {
+    fn default() -> Self {
+        Self::with_room_for(SMALL_LOANS_BUNDLES)
+    }
+}
 
 #[derive(Default)]
 struct Book {
+    room_bundles: u32,
     lent: Vec<Arc<Image>>,
     /// When each bundle was last sent.
     sent_at: BTreeMap<(Height, u32), Instant>,
 }
 
 impl Loans {
+    fn with_room_for(room_bundles: u32) -> Self {
+        Self(Arc::new(Mutex::new(Book { room_bundles, ..Book::default() })))
+    }
+
     /// The snapshot of `height`, if it is on loan or on the `shelf`.
-    fn find(&self, height: Height, mut shelf: impl Iterator<Item = Arc<Image>>) -> Option<Arc<Image>> {
-        let Book { lent, sent_at } = &mut *self.0.lock();
-        if let Some(image) = lent.iter().find(|it| it.height() == height) {
-            return Some(image.clone());
-        }
-        let image = shelf.find(|it| it.height() == height)?;
-        sent_at.retain(|_, at| at.elapsed() < DEMAND_SPAN);
-        let demand = |height| sent_at.range((height, 0)..=(height, u32::MAX)).count();
-        lent.sort_by_key(|it| Reverse(demand(it.height())));
-        if lent.len() == MOST_LOANS
-            && let Some(ousted) = lent.pop_if(|it| demand(it.height()) < demand(height).max(1))
-        {
-            spawn_blocking(|| drop(ousted));
-        }
-        if lent.len() < MOST_LOANS {
-            lent.push(image.clone());
+    fn find(&self, height: Height, shelf: &[Arc<Image>]) -> Option<Arc<Image>> {
+        let Book { room_bundles, lent, sent_at } = &mut *self.0.lock();
+        let find_in = |images: &[Arc<Image>], height| images.iter().find(|it| it.height() == height).cloned();
+        if find_in(lent, height).is_none() {
+            lent.push(find_in(shelf, height)?);
             tokio::spawn(self.clone().end_later(height));
         }
-        Some(image)
+        sent_at.retain(|_, at| at.elapsed() < DEMAND_SPAN);
+        let demand = |height| sent_at.range((height, 0)..=(height, u32::MAX)).count();
+        lent.sort_by_cached_key(|it| (Reverse(demand(it.height())), it.height()));
+        let (mut count, mut bundles) = (0, 0);
+        let ousted = Vec::from_iter(lent.extract_if(.., |it| {
+            if find_in(shelf, it.height()).is_some() {
+                return false;
+            }
+            (count, bundles) = (count + 1, bundles + Bundle::count(&it.manifest()));
+            count > MOST_LOANS && bundles > *room_bundles
+        }));
+        if !ousted.is_empty() {
+            spawn_blocking(|| drop(ousted));
+        }
+        find_in(lent, height)
     }
 
     fn on_sent(&self, height: Height, index: u32) {
@@ -97,8 +113,8 @@ pub(super) async fn bundle(
 ) -> Reply<Response> {
     let lacking = || Problem::new(Code::NotFound, "that is not here; /v1/snapshots/latest says what is");
     let image = async || {
-        let images = api.node.backend.snapshots().await?.into_iter().map(|it| it.image);
-        api.loans.find(height, images).filter(|it| index < Bundle::count(&it.manifest())).ok_or_else(lacking)
+        let images = Vec::from_iter(api.node.backend.snapshots().await?.into_iter().map(|it| it.image));
+        api.loans.find(height, &images).filter(|it| index < Bundle::count(&it.manifest())).ok_or_else(lacking)
     };
     // The work waits for its share of the line, so that asking and leaving costs nothing. Only a loan keeps a snapshot meanwhile.
     image().await?;
@@ -115,8 +131,6 @@ pub(super) async fn bundle(
 
 #[cfg(test)]
 mod tests {
-    use std::iter::{empty, once};
-
     use tidewater_chain::Block;
     use tidewater_chain::testing::TestChain;
     use tidewater_ledger::Ledger;
@@ -125,8 +139,8 @@ mod tests {
 
     /// Snapshots 1, 2 and so on are on the shelf in turn, each for so many seconds, and these of their bundles are fetched.
     /// Returns those that can be had afterwards.
-    async fn kept_after(turns: &[(u64, &[u32])]) -> Vec<Height> {
-        let (test, loans) = (TestChain::new(&[1]), Loans::default());
+    async fn kept_after(loans: Loans, turns: &[(u64, &[u32])]) -> Vec<Height> {
+        let test = TestChain::new(&[1]);
         let mut ledger = Ledger::genesis(&test.chain, test.allocations.iter().copied(), 0).unwrap();
         for (height, &(seconds, bundles)) in (1..).zip(turns) {
             ledger
@@ -135,29 +149,33 @@ mod tests {
             let image = Arc::new(Image::new(ledger.snapshot()));
             for &index in bundles {
                 loans.on_sent(height, index);
-                loans.find(height, once(image.clone())).unwrap();
+                loans.find(height, std::slice::from_ref(&image)).unwrap();
             }
             sleep(Duration::from_secs(seconds)).await;
         }
-        (1..=ledger.tip().height).filter(|&height| loans.find(height, empty()).is_some()).collect()
+        (1..=ledger.tip().height).filter(|&height| loans.find(height, &[]).is_some()).collect()
     }
 
     #[tokio::test(start_paused = true)]
     async fn a_download_gets_and_keeps_a_loan_beside_clients_that_read_no_further() {
         let (glance, download) = ((2, &[0; 9][..]), (2, &[0, 1, 2][..]));
-        assert_eq!(kept_after(&[glance, glance, download, glance, glance]).await, [1, 3]);
+        assert_eq!(
+            kept_after(Loans::with_room_for(0), &[glance, glance, download, glance, glance]).await,
+            [1, 3]
+        );
         let finished = (21, &[0, 1, 2, 3][..]);
-        assert_eq!(kept_after(&[finished, finished, download]).await, [1, 3]);
+        assert_eq!(kept_after(Loans::with_room_for(0), &[finished, finished, download]).await, [1, 3]);
     }
 
-    mod known_issues {
-        use super::*;
+    const THREE_DOWNLOADS: &[(u64, &[u32])] = &[(2, &[0, 1, 2]), (2, &[0, 1, 2]), (2, &[0, 1])];
 
-        #[tokio::test(start_paused = true)]
-        #[should_panic(expected = "the slowest has no loan")]
-        async fn three_snapshots_can_be_fetched_at_once() {
-            let kept = kept_after(&[(2, &[0, 1, 2]), (2, &[0, 1, 2]), (2, &[0, 1])]).await;
-            assert!(kept.contains(&3), "the slowest has no loan");
-        }
+    #[tokio::test(start_paused = true)]
+    async fn three_snapshots_can_be_fetched_at_once() {
+        assert_eq!(kept_after(Loans::default(), THREE_DOWNLOADS).await, [1, 2, 3]);
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn only_two_large_snapshots_are_kept_beyond_the_validators_own() {
+        assert_eq!(kept_after(Loans::with_room_for(2), THREE_DOWNLOADS).await, [1, 2]);
     }
 }
