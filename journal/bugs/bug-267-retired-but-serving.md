@@ -21,3 +21,6 @@ A stream of blocks did the same, and now ends after the last block: `a_stream_of
 **One change behind.** A node that is cut off, or has just started, may not know of a change at all, so no guard on what it knows is enough. `/v1/validators` now passes a read barrier, as a balance does, and `min_height=0` asks for a committee of any age. `status` and the dashboard ask so.
 That answer and `/v1/members`, which is one node's view, name the next committee as soon as the node knows that the epoch has ended. `a_node_that_is_one_change_behind_…` fails without these.
 The cost: a plain `/v1/validators` is `catching_up` before a launch, in most stalls, and at a validator that is no member.
+
+**`tidewater validators`** still gave a cut-off node's committee as the present one. It now takes the table of the first node whose `/v1/validators` passes its barrier. If none does, it heads the table as not known to be up to date, sets `up_to_date` to false, and exits with 1.
+To print nothing would take the table from operators in a stall. The node also no longer keeps a table across a boundary. `validators_does_not_pass_off_the_committee_…` fails without this. The cost is that exit status in a stall, and a barrier for each call.

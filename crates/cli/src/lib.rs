@@ -157,7 +157,7 @@ impl Command {
             Self::Run(command) => command.run(out),
             Self::Follow(command) => command.run(out),
             Self::Status(command) => return block_on(command.run(out)),
-            Self::Validators(command) => block_on(command.run(out)),
+            Self::Validators(command) => return block_on(command.run(out)),
             Self::Consent(command) => block_on(command.run()),
             Self::Propose(command) => block_on(command.run(out)),
             Self::Approve(command) => block_on(command.run(out)),

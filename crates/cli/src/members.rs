@@ -1,10 +1,11 @@
 //! Lists the validators, so that operators can see whom to remove.
 
 use std::cmp::Reverse;
+use std::process::ExitCode;
 use std::time::Duration;
 
 use anyhow::{Result, bail};
-use tidewater_api::{Code, MemberStatus, Members, Seen};
+use tidewater_api::{Code, MemberStatus, Members, Seen, Validators};
 use tidewater_client::{Endpoint, within};
 
 use crate::connection::Api;
@@ -13,6 +14,8 @@ use crate::output::{Output, percent, time};
 const TIMEOUT: Duration = Duration::from_secs(5);
 const HEADINGS: [&str; 9] =
     ["#", "NAME", "STAKE", "SHARE", "ADDRESS", "VERSION", "LAST VOTE", "SLOTS MISSED", "EVIDENCE"];
+const MAY_BE_OLD: &str = "NOT known to be up to date: the node is cut off, behind or no member, or the chain stands. This is the last \
+                          committee that it knows.\n";
 const FOLLOWERS_COLUMNS: usize = 5;
 /// One long name or address does not widen every row.
 const WIDEST_COLUMN: usize = 48;
@@ -20,8 +23,9 @@ const WIDEST_COLUMN: usize = 48;
 /// List the validators, largest first, with what one node has seen of each since it started
 ///
 /// This is one node's word. Ask several before you propose to remove anyone: one that is cut off looks like one that is dead.
+/// The exit status is 0 only if the node shows that this committee is still the present one, which it may not in a stall.
 #[derive(clap::Args)]
-#[command(mut_arg("endpoints", |api| api.help("The node. Of a list, the first that answers")))]
+#[command(mut_arg("endpoints", |api| api.help("The node. Of a list, the first that is up to date")))]
 #[command(after_help = "Example:\n  tidewater validators --api 127.0.0.1:8700")]
 pub(crate) struct ListMembers {
     #[command(flatten)]
@@ -29,11 +33,33 @@ pub(crate) struct ListMembers {
 }
 
 impl ListMembers {
-    pub(crate) async fn run(self, out: Output) -> Result<()> {
-        let (node, members) = fetch(&self.api.endpoints).await?;
+    pub(crate) async fn run(self, out: Output) -> Result<ExitCode> {
+        let (is_current, (node, members)) = match fetch_current(&self.api.endpoints).await {
+            Some(found) => (true, found),
+            None => (false, fetch(&self.api.endpoints).await?),
+        };
         let is_follower = within(TIMEOUT, node.status()).await.is_ok_and(|it| it.validator.is_none());
-        out.show(&describe(&members, is_follower), &serde_json::to_value(&members)?)
+        let mut json = serde_json::to_value(&members)?;
+        json["up_to_date"] = is_current.into();
+        out.show(
+            &format!("{}{}", if is_current { "" } else { MAY_BE_OLD }, describe(&members, is_follower)),
+            &json,
+        )?;
+        Ok(if is_current { ExitCode::SUCCESS } else { ExitCode::FAILURE })
     }
+}
+
+/// The table of the first node whose committee passes a read barrier.
+async fn fetch_current(endpoints: &[Endpoint]) -> Option<(&Endpoint, Members)> {
+    for node in endpoints.chunks(1) {
+        if let Ok(Validators { epoch, .. }) = within(TIMEOUT, node[0].get("/v1/validators")).await
+            && let Ok(found) = fetch(node).await
+            && found.1.epoch >= epoch
+        {
+            return Some(found);
+        }
+    }
+    None
 }
 
 pub(crate) async fn fetch(endpoints: &[Endpoint]) -> Result<(&Endpoint, Members)> {

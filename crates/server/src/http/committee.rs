@@ -21,9 +21,12 @@ const MEMBERS_LIFETIME: Duration = Duration::from_millis(500);
 /// The latest answers, which for a large committee take milliseconds to write.
 #[derive(Default)]
 pub(super) struct Written {
-    validators: Mutex<Option<(EpochNumber, Bytes)>>,
-    members: Mutex<Option<(Instant, Bytes)>>,
+    validators: Kept<EpochNumber>,
+    members: Kept<(EpochNumber, Instant)>,
 }
+
+/// An answer, and what says whether it still holds.
+type Kept<T> = Mutex<Option<(T, Bytes)>>;
 
 /// The present validators, their keys and their stake.
 ///
@@ -47,15 +50,12 @@ pub(super) async fn validators(State(api): Shared, Query(query): Query<MinHeight
     responses((status = 200, description = "The members", body = Members)))]
 pub(super) async fn members(State(api): Shared) -> Reply<Response> {
     let epoch = present(&api.node)?;
-    let write = || (Instant::now(), to_json(&tabulate(&api.node, epoch)));
-    Ok(api.document(&recall(&api.committee.members, |at| at.elapsed() < MEMBERS_LIFETIME, write)).await)
+    let write = || ((epoch.number, Instant::now()), to_json(&tabulate(&api.node, epoch)));
+    let holds = |&(number, at): &(_, Instant)| number == epoch.number && at.elapsed() < MEMBERS_LIFETIME;
+    Ok(api.document(&recall(&api.committee.members, holds, write)).await)
 }
 
-fn recall<T>(
-    kept: &Mutex<Option<(T, Bytes)>>,
-    holds: impl Fn(&T) -> bool,
-    write: impl FnOnce() -> (T, Bytes),
-) -> Bytes {
+fn recall<T>(kept: &Kept<T>, holds: impl Fn(&T) -> bool, write: impl FnOnce() -> (T, Bytes)) -> Bytes {
     let mut kept = kept.lock();
     kept.take_if(|(mark, _)| !holds(mark));
     kept.get_or_insert_with(write).1.clone()

@@ -98,7 +98,9 @@ impl Chain {
 
     /// The rows of `tidewater validators`, as `id` gives them.
     pub(super) fn members(&self, id: u16) -> Vec<Value> {
-        let table = self.folder.json(&format!("validators --api 127.0.0.1:{}", self.port(id)));
+        let said = self.folder.run(&format!("--json validators --api 127.0.0.1:{}", self.port(id)));
+        let table: Value = serde_json::from_slice(&said.stdout).unwrap();
+        assert_eq!(table["up_to_date"], said.status.success());
         table["members"].as_array().unwrap().clone()
     }
 

@@ -96,3 +96,24 @@ fn verifies_offline(chain: &Chain, boundary: u64, hash: &str) {
         assert_eq!(fs::read(folder.path("epochs.bin")).unwrap(), bad);
     }
 }
+
+#[test]
+fn validators_does_not_pass_off_the_committee_of_a_node_that_is_cut_off_as_the_present_one() {
+    let mut chain = Chain::founded(&[9, 1], 0, "");
+    chain.kill(1..2);
+    chain.propose("--stake v0=8", 0..2);
+    chain.enact();
+    chain.votes_in(1, [0]);
+    chain.kill(0..1);
+    chain.set(0, "link_versions = [4, 4]");
+    chain.set(1, "link_versions = [5, 5]");
+    chain.start(0..2);
+    chain.votes_in(1, [0]);
+    eventually("it listens", || chain.height(1).is_some());
+    let [current, cut_off] = [0, 1].map(|id| format!("127.0.0.1:{}", chain.port(id)));
+    chain.folder.fails(&format!("validators --api {cut_off}"), &["NOT known to be up to date", "Epoch 0"]);
+    eventually("the present table", || {
+        let said = chain.folder.run(&format!("validators --api {cut_off},{current}"));
+        said.status.success() && said.stdout.starts_with(b"Epoch 1")
+    });
+}
