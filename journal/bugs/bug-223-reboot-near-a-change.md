@@ -14,7 +14,36 @@ That model had reboots and failed reads, but no leap. It now has, and finds [205
 
 **What it cost.** A validator that enters an epoch a window late sends a round of hellos.
 
-**What is left.** One that is back only at the boundary or later cannot be told from a backup of one that has voted in the new epoch. If that epoch needs it, this is a reboot in a stall, which always takes `confirm` or an anchor on a device.
-And one that is needed among the suffix blocks, to make the boundary final, still keeps its log rather than vote there. Its expected failure stays.
+## An empty or old disk
 
-**Attacked.** A model that tested the fix found that it leaves out an empty disk, and a backup that peers have revoked, though the argument and the model cover them. The chain then stood at the boundary for good, in 3 runs of 3. The fix to try is to drop `has_log_to_lose` from the rule. That lets more keys vote, so it waits for a tester. `nor_does_one_that_came_back_then_…` is expected to fail.
+A model that tested the fix found that it leaves out an empty disk, and a backup that peers have revoked. The chain then stood at the boundary for good, in 3 runs of 3. The rule now holds for any disk.
+
+**Why no key votes twice.** The argument uses nothing on the disk.
+
+1. An earlier life signed in the next epoch only with a proof of the end. So 60% had voted for a block at the boundary or later before this life began.
+2. The 60% that answer this life's nonce share an honest validator with those. It is voting, so it remembers that vote, or has passed a fence beyond it. Either way its answer names that slot or a later one.
+3. So if no answer comes within a window of the boundary block, no earlier life has signed in the next epoch, and the log is complete from its first slot.
+
+Step 2 fails if those who answer are retired keys, which can replay their epoch's end. So the rule has the guards that a fence has: no source, trusted hash or note on the machine says that a later epoch has begun, and the peers tell of one history.
+A source that learns of the new epoch first can thus cost a validator this rule. But then that epoch has made a block without it, and gives it a fence.
+
+**A wrong guess.** We had thought that to drop `has_log_to_lose` was enough. The rule also asked that peers' histories were not being compared at all, which left out every new machine. And it lacked the first of those guards.
+
+## A validator that is needed among the suffix blocks
+
+It kept its log for the next epoch, and so did not pass its fence. If its answers show the same as above, it now passes, and logs that this fence is *lasting*. Without that entry, a kill among the suffix blocks would turn a wait for `confirm` into a halt.
+The entry names its fence, and a later life's fence is always higher. Release 0.2.0 passes over it, and the format stays 7. A checkpoint grows by up to nine bytes.
+
+**The tests.** `an_epoch_begins_though_it_needs_those_who_have_just_lost_…` runs an old disk, an empty one and a new machine on real processes, and fails without the fix. Two tests of `lifecycle/tests/boundaries.rs` were the expected failures.
+The model has both rules. It finds a missed epoch if only a log may cross, a lost log if the entry is not kept, and a double vote if a later fence inherits it.
+
+## What is left
+
+A validator whose answers come from the last window before the boundary block, or later, gets neither rule.
+
+| its answers show | it cannot be told from |
+|---|---|
+| votes for the boundary block | a backup of one to which liars gave the proof of the end, and that has voted in the new epoch |
+| votes in the window before | a copy beside a first that is cut off, and would come back with no gap to notice |
+
+If the chain needs it, this is a reboot or a lost disk in a stall. The first takes `confirm` or an anchor on a device, and the second takes 60% without it.

@@ -290,13 +290,13 @@ fn faults(model: Model, node: Node) -> Vec<Node> {
         killed,
         Node { is_unread: model.reads_fail, ..killed },
         Node { disk: if node.disk == Disk::Vouched { Disk::Rebooted } else { node.disk }, ..killed },
-        Node { complete_from: None, is_lasting: false, certified: 0, ..restored },
         Node {
-            complete_from: Some(1),
+            complete_from: None,
             is_lasting: model.has(Flaw::LaterFenceLastsToo),
             certified: 0,
             ..restored
         },
+        Node { complete_from: Some(1), is_lasting: false, certified: 0, ..restored },
         restored,
     ]
 }

@@ -120,15 +120,16 @@ fn a_member_that_slept_until_all_its_peers_had_gone_finds_the_new_ones_through_i
     chain.votes_in(1, 1..3);
 }
 
-/// The activation delay is shorter than the way to a fence. The two who make blocks run in turn until the others have their answers.
+/// Their fences lie beyond the boundary. The two who make blocks run in turn until the others have their answers.
 #[test]
 fn an_epoch_begins_though_it_needs_those_who_have_just_lost_a_disk_or_a_machine_or_been_restored() {
-    let mut chain = Chain::prepare_with(&[9_000, 9_000, 6, 6, 6], 0, "--replay-window 8");
-    chain.launch();
+    let mut chain = Chain::founded(&[9_000, 9_000, 6, 6, 6], 0, "");
     chain.back_up(2..3);
     chain.propose("--stake v0=1 --stake v1=1", 0..5);
     let _enact = chain.folder.spawn(&chain.enactment(), "enact.log");
     eventually("the change is final", || chain.status(0)["boundary_height"].is_u64());
+    let boundary = chain.status(0)["boundary_height"].as_u64().unwrap();
+    eventually("the last windows", || chain.height(0) >= Some(boundary - 22));
     chain.freeze(1);
     chain.kill(2..5);
     chain.restore(2..3);
