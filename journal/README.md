@@ -555,3 +555,4 @@ The first 47 are numbered by their harm, worst first. Those that are still open 
 - [345. After a leap, one flipped bit cost a validator its log](bugs/bug-345-one-bit-after-a-leap.md)
 - [346. A damaged transfer at the log's end needed `confirm`](bugs/bug-346-last-transfer-needs-confirm.md)
 - [347. The spare watermark was not read if the first was damaged](bugs/bug-347-spare-watermark-unread.md)
+- [348. A trusted hash that was set too soon halted its validator](bugs/bug-348-trusted-hash-set-too-soon.md)

@@ -23,7 +23,7 @@
 **What it cost.** A checkpoint grows by the file of epochs, about 600 bytes for each small change. The format stays 7: the entry is no pledge, so 0.2.0 passes over it, and it ignores what follows a checkpoint's balances.
 A start from a checkpoint of 0.2.0 reads up to 1,200 rows more. If it lacks those rows, it waits for two rounds of questions, or for `confirm` if too few others vote.
 
-**What is left.** If every validator has a folder of 0.2.0 with both files old, nobody has the change, and the chain stops before its block. A newer `epochs` from any follower or backup should end that.
+**What is left.** If every validator has a folder of 0.2.0 with both files old, nobody has the change, and the chain stops before its block. A block holds only the hash, so no rule can bring the change back. On real processes, a follower under `sources` at one validator ended the halt.
 In that last case an operator who confirms a restored folder is believed, as for any backup. Nor is there any such doubt if the label says that the chain has had no change, or every upgrade from 0.1.0 could need `confirm`. To slip through there, a restore must bring back the old label, delete both files of epochs, and leave the new log. And if a passed-over checkpoint was the only one that the log reaches back to, the validator lacks its log until its next fence, or its next start after the change is fetched.
 
 **What a third model found.** Changes that 0.2.0 had learned were not in the log, so such a folder still gave up its log if both files of epochs were damaged. A start now logs whatever only the files have.
@@ -31,3 +31,4 @@ And the peers' answer was kept only in memory, so validators that had been in do
 `changes_that_0_2_0_has_learned_outlast_…` and `a_folder_of_0_2_0_says_if_it_may_have_leapt_…` fail without these.
 
 If over 40% are in doubt at their very first start, they still wait for `confirm`. To count each other's word would let the restored 60% of the first case agree that there is no change.
+To believe just a fifth that runs this release would rest on one honest peer, whose ledger may lag. To fetch the headers of the whole delay would prove it, but peers that leapt too do not have them. Neither was built, and `validators_that_may_all_have_forgotten_…` is expected to fail.
