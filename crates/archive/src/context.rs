@@ -132,12 +132,11 @@ impl Context<'_> {
         None
     }
 
-    /// The blocks of `volume` that we hold whole, though they are before the log's first: left behind by a leap, or rescued.
+    /// The blocks of `volume` that we hold whole, though they are before the log's first: left behind by a leap, rescued or sampled.
     pub(crate) fn remnants(&self, volume: Volume) -> Vec<Height> {
         let (first, left) = (self.disk.first(), self.disk.left_behind());
-        let is_held = |height: &Height| {
-            left.iter().any(|it| it.contains(height)) || self.disk.next_rescued(*height) == Some(*height)
-        };
+        let is_held =
+            |height: &Height| left.iter().any(|it| it.contains(height)) || self.is_outside_log(*height);
         self.terms.heights(volume).take_while(|&height| height < first).filter(is_held).collect()
     }
 
@@ -148,7 +147,11 @@ impl Context<'_> {
 
     /// Whether all of a volume's blocks are held outside the log.
     pub(crate) fn is_rescued(&self, volume: Volume) -> bool {
-        self.terms.heights(volume).all(|height| self.disk.next_rescued(height) == Some(height))
+        self.terms.heights(volume).all(|height| self.is_outside_log(height))
+    }
+
+    fn is_outside_log(&self, height: Height) -> bool {
+        self.disk.next_rescued(height) == Some(height) || self.disk.is_sampled(height)
     }
 
     pub(crate) fn custody(&self, volume: Volume) -> Custody {

@@ -39,6 +39,7 @@ mod question;
 mod rescue;
 mod roll;
 mod route;
+mod sampler;
 mod scrubbing;
 mod seats;
 mod server;
@@ -48,7 +49,7 @@ mod stock;
 pub use archivist::{Archivist, Borrower, Setup};
 pub use code::Code;
 pub use context::{Volume, volume_blocks};
-pub use io::{Answer, Counter, Disk, Outlook, Output, Question};
+pub use io::{Answer, Counter, Disk, Outlook, Output, Question, Sample};
 pub use layout::{ShareId, overlaps};
 pub use message::{Custody, Finding, Grade, Message, Parcel, Standing, Word};
 pub use policy::{

@@ -25,7 +25,7 @@ pub fn decode(bytes: &[u8]) -> usize {
             unseal::<Row>(SEED, bytes).is_some(),
             unseal::<Page>(SEED, bytes).is_some(),
             unseal::<Checkpoint>(SEED, bytes).is_some(),
-            unseal::<crate::rescued::Head>(SEED, bytes).is_some(),
+            unseal::<crate::loose_block::Head>(SEED, bytes).is_some(),
             str::from_utf8(bytes).ok().and_then(Name::parse).is_some(),
         ]
     };

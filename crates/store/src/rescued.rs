@@ -1,39 +1,24 @@
-//! Whole blocks that are kept outside the log while their volume has too few shares, one to a file.
-//!
-//! They lie among the shares, and their checksums do not depend on the folder, so a copy of `shares/` takes them along. A file is
-//! the size of its head in four bytes, the head with its checksum, and the transfers.
+//! [Loose blocks](crate::loose_block) that are kept while their volume has too few shares, one to a file.
 
 use std::collections::BTreeMap;
-use std::fs::{self, File};
+use std::fs;
 use std::ops::RangeInclusive;
 use std::path::PathBuf;
 
-use borsh::{BorshDeserialize, BorshSerialize};
 use parking_lot::Mutex;
-use tidewater_chain::{Finality, Hash, Header, Height, MAX_BLOCK_LIMIT, TRANSFER_BYTES, Transfer};
+use tidewater_chain::{Finality, Hash, Header, Height, Transfer};
 
-use crate::entry::decode_transfers;
 use crate::error::{Context, Result};
-use crate::files::{PacedFile, if_present, list, remove, remove_drafts, sync_path};
-use crate::reads::{PAGE_BYTES, read_once};
-use crate::seal::{CHECKSUM_BYTES, checksum, encode, seal, unseal};
+use crate::files::{PacedFile, list, remove, remove_drafts, sync_path};
+use crate::loose_block::LooseBlock;
+use crate::reads::PAGE_BYTES;
 use crate::task::Closing;
-
-const SIZE_BYTES: usize = size_of::<u32>();
-
-#[derive(BorshSerialize, BorshDeserialize)]
-pub(crate) struct Head {
-    header: Header,
-    finality: Option<Finality>,
-    /// Of the transfers.
-    checksum: u64,
-}
 
 /// Reads and writes the files. One that is found damaged counts as missing from then on, so that it can be brought again.
 #[derive(Debug)]
 pub struct Rescued {
     dir: PathBuf,
-    seed: u64,
+    chain_id: Hash,
     held: Mutex<Held>,
 }
 
@@ -57,7 +42,7 @@ impl Held {
 
 impl Rescued {
     pub(crate) fn open(dir: PathBuf, chain_id: Hash) -> Result<Self> {
-        let rescued = Self { dir, seed: checksum(0, &chain_id.0), held: Mutex::default() };
+        let rescued = Self { dir, chain_id, held: Mutex::default() };
         if rescued.dir.exists() {
             remove_drafts(&rescued.dir)?;
             for height in list(&rescued.dir, |name| name.parse().ok().filter(|_| name.len() == 12))? {
@@ -88,11 +73,8 @@ impl Rescued {
             fs::create_dir(&self.dir).context("create", &self.dir)?;
             sync_path(&self.dir.join(".."))?;
         }
-        let (height, seed) = (header.height, self.seed ^ header.height);
-        let body = Transfer::bytes_of(transfers).to_vec();
-        let head = Head { header, finality, checksum: checksum(seed, &body) };
-        let head = seal(seed, &head, encode(&head).len() + CHECKSUM_BYTES);
-        let bytes = [encode(&(head.len() as u32)), head, body].concat();
+        let (height, bytes) =
+            (header.height, LooseBlock::encode(&self.chain_id, header, finality, transfers));
         let mut file = PacedFile::create(&self.dir, "block", Closing::begun())?;
         file.append(&bytes)?;
         file.finish(&self.path(height))?;
@@ -102,17 +84,12 @@ impl Rescued {
 
     /// A block's header and its own certificates.
     pub fn entry(&self, height: Height) -> Result<Option<(Header, Option<Finality>)>> {
-        self.if_sound(height, || Ok(self.head(height)?.map(|(head, _)| (head.header, head.finality))))
+        self.if_sound(height, LooseBlock::entry)
     }
 
     /// A block's transfers.
     pub fn transfers(&self, height: Height) -> Result<Option<Vec<Transfer>>> {
-        self.if_sound(height, || {
-            let Some((head, end)) = self.head(height)? else { return Ok(None) };
-            let body = self.read(height, end, head.header.transfers as usize * TRANSFER_BYTES)?;
-            Ok((checksum(self.seed ^ height, &body) == head.checksum)
-                .then(|| decode_transfers(&body).collect()))
-        })
+        self.if_sound(height, LooseBlock::transfers)
     }
 
     /// Gives up those at these `heights`.
@@ -124,34 +101,23 @@ impl Rescued {
         Ok(())
     }
 
-    fn if_sound<T>(&self, height: Height, read: impl FnOnce() -> Result<Option<T>>) -> Result<Option<T>> {
+    fn if_sound<T>(&self, height: Height, read: fn(&LooseBlock) -> Result<Option<T>>) -> Result<Option<T>> {
         if self.next(height) != Some(height) {
             return Ok(None);
         }
-        let found = read()?;
+        let found =
+            read(&LooseBlock { chain_id: self.chain_id, height, path: self.path(height), offset: 0 })?;
         if found.is_none() {
             tracing::warn!(height, "a rescued block is damaged; `tidewater restore` can bring it again");
             self.release(height..=height)?;
         }
         Ok(found)
     }
-
-    /// With where it ends.
-    fn head(&self, height: Height) -> Result<Option<(Head, usize)>> {
-        let Ok(size) = u32::try_from_slice(&self.read(height, 0, SIZE_BYTES)?) else { return Ok(None) };
-        let bytes = self.read(height, SIZE_BYTES, size as usize)?;
-        Ok(unseal(self.seed ^ height, &bytes).map(|head| (head, SIZE_BYTES + bytes.len())))
-    }
-
-    fn read(&self, height: Height, offset: usize, length: usize) -> Result<Vec<u8>> {
-        let (path, length) = (self.path(height), length.min(MAX_BLOCK_LIMIT * TRANSFER_BYTES));
-        let bytes = File::open(&path).and_then(|file| read_once(&file, offset as u64, length)?.or_fail());
-        Ok(if_present(bytes).context("read", &path)?.unwrap_or_default())
-    }
 }
 
 #[cfg(test)]
 mod tests {
+    use tidewater_chain::MAX_BLOCK_LIMIT;
     use tidewater_chain::testing::TestChain;
 
     use super::*;

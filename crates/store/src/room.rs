@@ -20,7 +20,7 @@ pub struct Room {
     pub free: u64,
     /// The files of blocks that are dropped already. They go once no checkpoint needs them.
     pub returning: u64,
-    /// The rest of the log.
+    /// The rest of the log, and any other whole blocks that can be dropped.
     pub held: u64,
     /// The part of that which the last day's blocks take.
     pub daily: u64,
@@ -69,6 +69,11 @@ impl Archive {
             held: end.saturating_sub(start),
             daily: end.saturating_sub(self.position(yesterday)?),
         })
+    }
+
+    /// About how much of the log the blocks from `first` on take.
+    pub fn bytes_from(&self, first: Height) -> Option<u64> {
+        Some(self.position(self.height())?.saturating_sub(self.position(first.max(self.first()))?))
     }
 
     /// About where the blocks from `height` on begin. It looks at several, for a row may be lost, and a block that has been

@@ -8,12 +8,12 @@ use std::path::PathBuf;
 
 use tidewater_chain::Hash;
 
-use crate::Rescued;
 use crate::error::{Context, Result};
 use crate::files::{PacedFile, evict_from, if_present, sync_path};
 use crate::folder::{Folder, SHARES};
 use crate::reads::read_once;
 use crate::task::Closing;
+use crate::{Rescued, Samples};
 
 /// A year has over a million volumes.
 const FILES_PER_FOLDER: u64 = 4096;
@@ -33,6 +33,11 @@ impl Shares {
     /// Opens the whole blocks that are kept beside the shares.
     pub fn rescued(&self) -> Result<Rescued> {
         Rescued::open(self.dir.join("rescued"), self.chain_id)
+    }
+
+    /// Opens the sample of old volumes, each of so many `blocks`.
+    pub fn samples(&self, blocks: u64) -> Result<Samples> {
+        Samples::open(self.dir.join("sample"), self.chain_id, blocks)
     }
 
     fn folder(&self, volume: u64) -> PathBuf {

@@ -1,4 +1,4 @@
-//! The validator's disk as its archivist sees it: the log's blocks, the shares, the rescued blocks, and the room for them.
+//! The validator's disk as its archivist sees it: the log's blocks, the shares, the sample, the rescued blocks, and the room for them.
 
 use std::io;
 use std::ops::{Range, RangeInclusive};
@@ -7,10 +7,10 @@ use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result};
 use tidewater_api::FinalBlock;
-use tidewater_archive::{Disk, Volume};
+use tidewater_archive::{Disk, Sample, Volume};
 use tidewater_chain::{Batch, Block, Body, Finality, Header, Height, Transfer};
 use tidewater_server::report_failure;
-use tidewater_store::{Error, Rescued, Room, Shares};
+use tidewater_store::{Error, Rescued, Room, Samples, Shares};
 use tidewater_validator::Event;
 
 use super::Handle;
@@ -24,7 +24,7 @@ const ROOM_INTERVAL: Duration = Duration::from_secs(1);
 pub(crate) struct Retention {
     /// So many of the latest always do.
     pub(super) blocks: Height,
-    /// Older ones do while the disk has room, and the log is smaller than this.
+    /// Older ones do while the disk has room, and the log and the sample are smaller than this.
     most_bytes: Option<u64>,
 }
 
@@ -41,20 +41,29 @@ impl Retention {
         let held = room.map_or(0, |it| it.held);
         self.most_bytes.is_some_and(|most| held >= most) || room.is_some_and(|it| it.is_short())
     }
+
+    /// Half of the room for blocks beyond the `retained` bytes.
+    fn sample_bytes(&self, room: Room, retained: u64) -> u64 {
+        let all = (room.free + room.returning + room.held).saturating_sub(room.reserve());
+        all.min(self.most_bytes.unwrap_or(u64::MAX)).saturating_sub(retained) / 2
+    }
 }
 
 pub(super) struct Holdings<'a> {
     pub(super) node: &'a Handle,
     shares: Shares,
     rescued: Rescued,
+    samples: Samples,
     pub(super) room: Option<Room>,
-    /// From which block on that was measured, and when.
+    /// What the blocks that are always retained take of it.
+    retained_bytes: Option<u64>,
+    /// From which block on the room was measured, and when.
     measured: Option<(Height, Instant)>,
 }
 
 impl<'a> Holdings<'a> {
-    pub(super) fn new(node: &'a Handle, shares: Shares, rescued: Rescued) -> Self {
-        Self { node, shares, rescued, room: None, measured: None }
+    pub(super) fn new(node: &'a Handle, shares: Shares, rescued: Rescued, samples: Samples) -> Self {
+        Self { node, shares, rescued, samples, room: None, retained_bytes: None, measured: None }
     }
 
     /// Checks a block from the operator. One that our chain lacks goes to the validator, and any other is kept among the
@@ -81,6 +90,10 @@ impl<'a> Holdings<'a> {
         Ok(true)
     }
 
+    fn loose_entry(&self, height: Height) -> Option<(Header, Option<Finality>)> {
+        self.found(self.rescued.entry(height)).or_else(|| self.found(self.samples.entry(height)))
+    }
+
     fn found<T>(&self, read: Result<Option<T>, Error>) -> Option<T> {
         read.inspect_err(|error| report_failure(error, self.node)).ok()?
     }
@@ -105,7 +118,10 @@ impl Disk for Holdings<'_> {
 
     fn has_room_from(&mut self, first: Height) -> bool {
         if self.measured.is_none_or(|(from, at)| from != first || at.elapsed() >= ROOM_INTERVAL) {
-            self.room = self.node.archive.room(first, self.node.chain.slot_time());
+            let Handle { archive, chain, retention, .. } = self.node;
+            let of_log = archive.room(first, chain.slot_time());
+            self.room = of_log.map(|it| Room { held: it.held + self.samples.bytes(), ..it });
+            self.retained_bytes = archive.bytes_from(archive.height().saturating_sub(retention.blocks));
             self.measured = Some((first, Instant::now()));
         }
         !self.node.retention.wants_room(self.room)
@@ -129,18 +145,26 @@ impl Disk for Holdings<'_> {
         self.rescued.release(heights).map_err(io::Error::other)
     }
 
+    fn sample(&mut self) -> Option<&mut dyn Sample> {
+        Some(self)
+    }
+
+    fn is_sampled(&self, height: Height) -> bool {
+        self.samples.has(height)
+    }
+
     fn header(&self, height: Height) -> Option<Header> {
-        self.found(self.node.archive.header(height))
-            .or_else(|| Some(self.found(self.rescued.entry(height))?.0))
+        self.found(self.node.archive.header(height)).or_else(|| Some(self.loose_entry(height)?.0))
     }
 
     fn certificates(&self, height: Height) -> Option<Option<Finality>> {
-        self.found(self.node.archive.finality(height).map(Some))
-            .or_else(|| Some(self.found(self.rescued.entry(height))?.1))
+        self.found(self.node.archive.finality(height).map(Some)).or_else(|| Some(self.loose_entry(height)?.1))
     }
 
     fn transfers(&self, height: Height) -> Option<Vec<Transfer>> {
-        self.found(self.node.archive.transfers(height)).or_else(|| self.found(self.rescued.transfers(height)))
+        self.found(self.node.archive.transfers(height))
+            .or_else(|| self.found(self.rescued.transfers(height)))
+            .or_else(|| self.found(self.samples.transfers(height)))
     }
 
     fn scraps(&self, height: Height) -> Option<Vec<u8>> {
@@ -173,5 +197,48 @@ impl Disk for Holdings<'_> {
 
     fn publish(&mut self, volume: Volume) -> io::Result<()> {
         self.shares.publish(volume).map_err(io::Error::other)
+    }
+}
+
+impl Sample for Holdings<'_> {
+    fn volumes(&self) -> Vec<Volume> {
+        self.samples.volumes()
+    }
+
+    /// A copy takes its room at once, and the log gives it back only later. So none is made deep in the reserve.
+    fn room(&self) -> Option<i64> {
+        let room = self.room?;
+        let most = self.node.retention.sample_bytes(room, self.retained_bytes?);
+        Some(most as i64 - self.samples.bytes() as i64)
+            .filter(|&left| left < 0 || room.free >= room.reserve() / 2)
+    }
+
+    fn copy(&mut self, height: Height) -> io::Result<Option<usize>> {
+        let Some((header, transfers)) = self.header(height).zip(self.transfers(height)) else {
+            return Ok(None);
+        };
+        self.samples
+            .add(header, self.certificates(height).flatten(), &transfers)
+            .map_err(io::Error::other)?;
+        Ok(Some(size_of_val(&transfers[..])))
+    }
+
+    fn remove(&mut self, volume: Volume) -> io::Result<()> {
+        self.samples.remove(volume).map_err(io::Error::other)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn the_sample_gets_half_of_what_the_reserve_the_cap_and_the_retained_blocks_leave() {
+        let room = Room { free: 200 << 30, returning: 50 << 30, held: 750 << 30, daily: 0 };
+        let gb = |most: Option<u64>, retained: u64| {
+            Retention { blocks: 0, most_bytes: most.map(|it| it << 30) }.sample_bytes(room, retained << 30)
+                >> 30
+        };
+        assert_eq!([gb(None, 50), gb(Some(250), 50), gb(Some(0), 0), gb(None, 800)], [350, 100, 0, 0]);
     }
 }
