@@ -17,8 +17,9 @@ use crate::gather::{Source, Sources};
 use crate::library::Library;
 use crate::maker::messages_to_all;
 use crate::policy::{CHECK_RATE, PATIENCE, READ_COST_BYTES, STRIPE_BYTES, time_for};
+use crate::rationing::Rationing;
 use crate::shelf::Shelf;
-use crate::{Counter, Parcel, ShareId, Volume};
+use crate::{Counter, Parcel, ShareId, Space, Volume};
 
 /// How many volumes are copied at once, and how many cells of each may be on their way.
 const COPIES: usize = 8;
@@ -38,6 +39,8 @@ struct Cell {
 struct Draft {
     catalogue: Arc<Catalogue>,
     parts: Parts,
+    /// About how large it will be.
+    bytes: usize,
     /// Who may hold each share that we lack.
     sources: BTreeMap<ShareId, Vec<Source>>,
     /// The cells that are yet to be sent for, and those before them that are yet to be written.
@@ -73,7 +76,8 @@ impl Draft {
         let parts = Parts::from_iter(layout.due.union(&held).map(|&share| (share, Part::default())));
         let stripes = (0..=u8::MAX).take(catalogue.manifest.lengths().len());
         let coming = stripes.flat_map(|stripe| parts.keys().map(move |&share| (stripe, share))).collect();
-        Some(Self { catalogue, parts, sources, coming, cells: VecDeque::new() })
+        let bytes = catalogue.manifest.gift_bytes(&layout, &layout.due) + cx.disk.size(volume)? as usize;
+        Some(Self { catalogue, parts, bytes, sources, coming, cells: VecDeque::new() })
     }
 
     /// Sends for the next cells, or reads them from our own file. Says whether any has just failed to come.
@@ -134,6 +138,11 @@ impl Heir {
         self.copies.contains_key(&volume)
     }
 
+    /// About how much its drafts will take.
+    pub(crate) fn promised_bytes(&self) -> u64 {
+        self.copies.values().flat_map(|it| &it.draft).map(|it| it.bytes as u64).sum()
+    }
+
     pub(crate) fn on_refused(&mut self, from: ValidatorId, parcel: Parcel) {
         if let Some(cell) = cell_of(&mut self.copies, from, parcel) {
             cell.sources.on_refused((from, cell.share));
@@ -165,6 +174,7 @@ impl Heir {
         &mut self,
         cx: &mut Context,
         library: &mut Library,
+        rationing: &Rationing,
         taken: [Option<Volume>; 2],
     ) -> io::Result<()> {
         let is_free = |volume: &Volume| !taken.contains(&Some(*volume));
@@ -173,8 +183,8 @@ impl Heir {
             cx.disk.discard(volume)?;
         }
         if !cx.outlook.is_behind {
-            self.begin(cx, &library.shelf, is_free);
-            self.copy(cx, library)?;
+            self.begin(cx, &library.shelf, rationing, is_free);
+            self.copy(cx, library, rationing.space)?;
         }
         library.shelf.copying = self.copies.keys().copied().collect();
         let surplus = library.shelf.surplus().iter().copied().filter(is_free);
@@ -188,20 +198,31 @@ impl Heir {
         Ok(())
     }
 
-    fn begin(&mut self, cx: &Context, shelf: &Shelf, is_free: impl Fn(&Volume) -> bool) {
+    fn begin(
+        &mut self,
+        cx: &Context,
+        shelf: &Shelf,
+        rationing: &Rationing,
+        is_free: impl Fn(&Volume) -> bool,
+    ) {
         let round = shelf.short().range(..self.below).rev().chain(shelf.short().range(self.below..).rev());
+        // A liar may keep calling for a volume that never comes, so the round always has half of the copies.
+        let is_room = self.copies.keys().filter(|it| rationing.awaited.contains(it)).count() < COPIES / 2;
+        let awaited = rationing.awaited.iter().filter(|it| is_room && shelf.copied().contains(it));
         if cx.now >= self.begin_at
             && self.copies.len() < COPIES
-            && let Some(volume) = round.copied().find(|it| is_free(it) && !self.has(*it))
+            && rationing.space == Space::Ample
+            && let Some(volume) = awaited.chain(round).copied().find(|it| is_free(it) && !self.has(*it))
         {
             // Without a file, the catalogue takes a roll call.
             let calls = if cx.disk.size(volume) == Some(0) { messages_to_all(cx) } else { 0 };
-            (self.below, self.begin_at) = (volume, cx.now + time_for(cx.cost(calls), self.throttle.rate / 2));
+            self.begin_at = cx.now + time_for(cx.cost(calls), self.throttle.rate / 2);
+            self.below = if rationing.awaited.contains(&volume) { self.below } else { volume };
             self.copies.insert(volume, Copy::default());
         }
     }
 
-    fn copy(&mut self, cx: &mut Context, library: &mut Library) -> io::Result<()> {
+    fn copy(&mut self, cx: &mut Context, library: &mut Library, space: Space) -> io::Result<()> {
         self.throttle.adjust(cx, self.copies.values().all(|it| it.draft.is_none()));
         self.line.pace = Pace::copying(self.throttle.rate / 2);
         let cells = self.copies.values().flat_map(|it| &it.draft).flat_map(|it| &it.cells);
@@ -219,8 +240,10 @@ impl Heir {
             } else if copy.judge(cx.now, has_failed) {
                 cx.disk.discard(volume)?;
                 // The same peers hold all the volumes of an epoch, so the other epochs go first now.
-                library.shelf.remake(first..=volume);
                 self.below = first;
+                if space == Space::Ample {
+                    library.shelf.remake(first..=volume);
+                }
             } else {
                 self.copies.insert(volume, copy);
             }

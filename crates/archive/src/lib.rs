@@ -12,6 +12,7 @@
 mod appeal;
 mod archivist;
 mod audit;
+mod calls;
 mod catalogue;
 mod code;
 mod context;
@@ -36,6 +37,7 @@ mod patchwork;
 mod policy;
 mod poll;
 mod question;
+mod rationing;
 mod rescue;
 mod roll;
 mod route;
@@ -49,7 +51,7 @@ mod stock;
 pub use archivist::{Archivist, Borrower, Setup};
 pub use code::Code;
 pub use context::{Volume, volume_blocks};
-pub use io::{Answer, Counter, Disk, Outlook, Output, Question, Sample};
+pub use io::{Answer, Counter, Disk, Outlook, Output, Question, Sample, Space};
 pub use layout::{ShareId, overlaps};
 pub use message::{Custody, Finding, Grade, Message, Parcel, Standing, Word};
 pub use policy::{

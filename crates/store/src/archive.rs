@@ -32,6 +32,8 @@ pub struct Archive {
     pub(crate) leaps: Arc<Mutex<Leaps>>,
     /// The file system's free bytes, at the last look.
     pub(crate) free: Arc<Mutex<Option<u64>>>,
+    /// Whether the last look at the room found the disk nearly full, and a file of the log that only checkpoints hold.
+    pub(crate) awaits_room: Arc<Mutex<bool>>,
     unreached: Arc<Unreached>,
     /// The most recently used first.
     cache: Arc<Mutex<VecDeque<Arc<Block>>>>,
@@ -50,8 +52,9 @@ impl Archive {
         unreached: Arc<Unreached>,
     ) -> Self {
         let (evidence, leaps) = (Arc::new(Mutex::new(evidence)), Arc::new(Mutex::new(leaps)));
-        let (free, cache, stretch, highest) = Default::default();
-        let archive = Self { reader, ids, evidence, leaps, free, unreached, cache, stretch, highest };
+        let (free, awaits_room, cache, stretch, highest) = Default::default();
+        let archive =
+            Self { reader, ids, evidence, leaps, free, awaits_room, unreached, cache, stretch, highest };
         archive.measure_free_bytes();
         archive
     }

@@ -63,12 +63,15 @@ impl Archive {
         let (free, tip) = (self.measure_free_bytes()?, self.height());
         let (start, end) = (self.position(first)?, self.position(tip)?);
         let yesterday = tip.saturating_sub(DAY.div_duration_f64(slot_time) as Height).max(self.first());
-        Some(Room {
+        let room = Room {
             free,
             returning: self.reader.frames.segments.bytes_before(start),
             held: end.saturating_sub(start),
             daily: end.saturating_sub(self.position(yesterday)?),
-        })
+        };
+        let has_file = room.returning >= self.reader.frames.segments.segment_bytes;
+        *self.awaits_room.lock() = has_file && free < room.last_reserve();
+        Some(room)
     }
 
     /// About how much of the log the blocks from `first` on take.

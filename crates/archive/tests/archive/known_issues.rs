@@ -46,16 +46,3 @@ fn blocks_are_dropped_while_most_peers_are_yet_to_be_upgraded() {
     world.run_for(60.0);
     assert!(world.members[0].disk.first > 1, "nothing is dropped");
 }
-
-/// Every disk is short of room, and a quarter of the stake is away. There are a hundred old volumes.
-#[test]
-#[should_panic(expected = "the hand-over needs room before it gives any")]
-fn removing_the_absent_lets_blocks_go_before_more_shares_are_made() {
-    let mut world = World::new(&[1; 4], &[20; 400]);
-    world.stop(3);
-    world.run_until(|world| (0..3).all(|id| world.shortfall(id).is_none()));
-    let before = world.members[0].disk.published;
-    world.change(vec![tidewater_chain::Change::SetStake { member: 3, stake: 0 }]);
-    world.run_until(|world| world.members[0].disk.first > 1);
-    assert!(world.members[0].disk.published < before + 50, "the hand-over needs room before it gives any");
-}

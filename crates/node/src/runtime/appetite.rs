@@ -23,14 +23,17 @@ pub(super) enum Appetite {
 }
 
 impl Appetite {
-    /// `backlog` is the bytes that wait to be written. The `room` counts only while no old block can be dropped.
-    pub(super) fn of(backlog: usize, room: Option<Room>) -> Self {
-        let is_under = |part| room.is_some_and(|it| it.free + it.returning < it.last_reserve() / part);
+    /// `backlog` is the bytes that wait to be written. Dropping `is_held_up` while no old block can go.
+    pub(super) fn of(backlog: usize, room: Option<Room>, is_held_up: bool) -> Self {
+        // Room comes back only after more blocks, and full ones would not fit.
+        let must_wait = room.is_some_and(|it| it.free < (it.last_reserve() / 4).min(it.returning));
+        let is_under =
+            |part| is_held_up && room.is_some_and(|it| it.free + it.returning < it.last_reserve() / part);
         if backlog >= MAX_BACKLOG_BYTES + VOTES_BACKLOG_BYTES {
             Self::Nothing
         } else if backlog >= MAX_BACKLOG_BYTES || is_under(2) {
             Self::NoBlocks
-        } else if is_under(1) {
+        } else if is_under(1) || must_wait {
             Self::NoTransfers
         } else {
             Self::All
@@ -60,9 +63,7 @@ impl Appetite {
     pub(super) fn complaint(self) -> Option<&'static str> {
         match self {
             Self::All => None,
-            Self::NoTransfers => {
-                Some("it takes no transfers, for its disk is nearly full and no old block can be dropped")
-            }
+            Self::NoTransfers => Some("it takes no transfers, for its disk is nearly full of old blocks"),
             _ => Some("it takes no blocks, for its disk is nearly full or far behind"),
         }
     }
@@ -89,7 +90,7 @@ mod tests {
         let (disk, mut stages) = (Disk::default(), Vec::new());
         while stages.last() != Some(&[false; 3]) {
             disk.submit(&mut vec![Task::Sync(0)]);
-            stages.push(taken(Appetite::of(disk.backlog_bytes(), None)));
+            stages.push(taken(Appetite::of(disk.backlog_bytes(), None, false)));
             stages.dedup();
             assert!(disk.backlog_bytes() <= 1088 << 20);
         }
@@ -102,6 +103,7 @@ mod tests {
             taken(Appetite::of(
                 0,
                 Some(Room { free: free << 30, returning: returning << 30, held: 1 << 40, daily: 0 }),
+                true,
             ))
         };
         assert_eq!(
@@ -109,5 +111,6 @@ mod tests {
             [[true; 3], [false, true, true], [false, false, true]]
         );
         assert_eq!(with(1, 3), [true; 3]);
+        assert_eq!(with(0, 100), [false, true, true]);
     }
 }

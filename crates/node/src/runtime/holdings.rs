@@ -7,7 +7,7 @@ use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result};
 use tidewater_api::FinalBlock;
-use tidewater_archive::{Disk, Sample, Volume};
+use tidewater_archive::{Disk, Sample, Space, Volume};
 use tidewater_chain::{Batch, Block, Body, Finality, Header, Height, Transfer};
 use tidewater_server::report_failure;
 use tidewater_store::{Error, Rescued, Room, Samples, Shares};
@@ -125,6 +125,15 @@ impl Disk for Holdings<'_> {
             self.measured = Some((first, Instant::now()));
         }
         !self.node.retention.wants_room(self.room)
+    }
+
+    /// At half of the last reserve the validator takes no blocks, and without blocks no room comes back.
+    fn space(&mut self, promised: u64) -> Space {
+        match self.node.archive.measure_free_bytes().zip(self.room.map(|it| it.last_reserve())) {
+            Some((free, last)) if free < last * 5 / 8 => Space::Exhausted,
+            Some((free, last)) if free < last + promised => Space::Scant,
+            _ => Space::Ample,
+        }
     }
 
     fn next_rescued(&self, height: Height) -> Option<Height> {
