@@ -110,9 +110,12 @@ pub struct Status {
     /// The stake that says that it has banned this validator.
     #[serde(default)]
     pub banned_by_stake: u64,
-    /// Whether a vote has waited 25 slots' time for its disk. It casts none meanwhile.
+    /// Whether a vote has waited 25 slots' time for its disk. It casts none meanwhile. A follower says so after 3 s.
     #[serde(default)]
     pub hung_disk: bool,
+    /// Whether it takes no transfers, and perhaps no blocks, because its disk is nearly full or far behind.
+    #[serde(default)]
+    pub full_disk: bool,
     /// Whether 60% of the stake speaks to it, but has answered none of its pings for 25 slots' time.
     #[serde(default)]
     pub unheard: bool,

@@ -100,6 +100,7 @@ impl Handle {
             banned: false,
             banned_by_stake: 0,
             hung_disk: false,
+            full_disk: false,
             unheard: false,
             pending: pending as u64,
             stall: None,

@@ -332,6 +332,7 @@ async fn status(State(conduct): State<Conduct>) -> Json<Status> {
         banned: false,
         banned_by_stake: 0,
         hung_disk: false,
+        full_disk: false,
         unheard: false,
         pending: 0,
         stall: None,

@@ -46,6 +46,7 @@ pub(super) fn describe(
         banned: status.banned,
         banned_by_stake: status.banned_by_stake,
         hung_disk: status.hung_disk,
+        full_disk: false,
         unheard: status.unheard,
         pending: status.pending as u64,
         stall: status.stall.map(|stall| Stall {

@@ -48,6 +48,7 @@ function judge(status, heard) {
     return ["bad", "Banned", who, "It takes no transfer until ten minutes after the last time. Check its machine and who holds its key."];
   }
   if (status.hung_disk) return ["bad", "Its disk does not answer", "It casts no vote meanwhile. Check the device that holds its data folder."];
+  if (status.full_disk) return ["bad", "Its disk is nearly full, or far behind", "It takes no transfers meanwhile. Give its data folder more room."];
   if (status.unheard) return ["bad", "Its peers do not hear it", "Check that firewalls and routes let out what it sends over UDP."];
   if (status.unanswered && !status.unanswered.confirmed) {
     const why = "It has no anchor for its log, as after a reboot, so it cannot tell whether its data folder is an old copy.";
