@@ -126,6 +126,7 @@ impl Follower {
             sources,
             validators,
             balance_turns,
+            disk_work: core.disk_work.clone(),
             damage_turn: Semaphore::new(1).into(),
             index,
             progress: progress.clone(),

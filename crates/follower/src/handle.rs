@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use futures_util::future::BoxFuture;
-use tidewater_api::{Account, Code, Health, MoneyStatus, Phase, Problem, Status};
+use tidewater_api::{Account, Code, Health, Phase, Problem, Status};
 use tidewater_archive::{Answer, Question};
 use tidewater_chain::{Address, BalanceProof, Batch, BlockId, Height, TransferId, epoch_of};
 use tidewater_client::Client;
@@ -18,6 +18,7 @@ use crate::index::{Fact, Index};
 use crate::left_behind;
 use crate::replica::sources_needed;
 use crate::sources::{BARRIER_LIFE, Recall, Sources};
+use crate::standing::{DiskWork, Standing};
 
 /// Each proof of a balance takes a connection to every source, and as much memory as a liar likes to send on it.
 pub(crate) const BALANCE_PROOFS_AT_ONCE: usize = 4;
@@ -26,6 +27,7 @@ const MAX_SNAPSHOT_INTERVALS: Height = 3;
 
 pub(crate) struct Handle {
     pub(crate) inbox: mpsc::Sender<Input>,
+    pub(crate) disk_work: Arc<DiskWork>,
     pub(crate) archive: Archive,
     pub(crate) recalls: mpsc::Sender<Recall>,
     pub(crate) sources: Arc<Sources>,
@@ -66,16 +68,21 @@ impl Handle {
         found.map_err(|_| Code::Busy)?.ok_or(Code::Unavailable.into())
     }
 
+    /// With whether the disk hangs.
+    async fn standing(&self) -> Result<(Standing, bool), Problem> {
+        if self.disk_work.standing_if_hung().is_none()
+            && let Ok(standing) = self.ask(Core::standing).await
+        {
+            return Ok((standing, false));
+        }
+        Ok((self.disk_work.standing_if_hung().ok_or(Code::Busy)?, true))
+    }
+
     async fn describe(&self) -> Result<Status, Problem> {
         // Read before the tip, or a status could say that we serve at a height from which we did not.
         let (chain, serving) = (self.sources.chain(), self.progress.is_serving());
-        let (tip, quiet, pending, money) = self
-            .ask(|core| {
-                let ledger = core.replica.ledger();
-                let money = MoneyStatus::new(ledger.money(), ledger.supply(), ledger.account_count());
-                (*ledger.tip(), core.last_final.elapsed(), core.replica.pending(), money)
-            })
-            .await?;
+        let (Standing { tip, last_final, pending, money }, hung_disk) = self.standing().await?;
+        let serving = serving && !hung_disk;
         let mut status = Status {
             version: env!("CARGO_PKG_VERSION").to_owned(),
             chain_id: chain.id(),
@@ -93,13 +100,13 @@ impl Handle {
             money: Some(money),
             busiest_senders: Vec::new(),
             finalized_slot: self.sources.frontier().slot.max(tip.slot),
-            since_final_ms: quiet.as_millis() as u64,
+            since_final_ms: last_final.elapsed().as_millis() as u64,
             heard_stake: 0,
             total_stake: chain.committee(tip.slot).total(),
             silent: Vec::new(),
             banned: false,
             banned_by_stake: 0,
-            hung_disk: false,
+            hung_disk,
             full_disk: false,
             unheard: false,
             pending: pending as u64,
@@ -131,7 +138,9 @@ impl Handle {
         let needed = sources_needed(status.sources.len());
         let barriers =
             format!("has passed a barrier of {confirmed} in the last {BARRIER_LIFE:?}, and needs {needed}");
-        if !status.serving || behind > NEAR_TIP_SLOTS.into() {
+        if status.hung_disk {
+            Err(explain(Code::Unavailable, "its disk does not answer"))
+        } else if !status.serving || behind > NEAR_TIP_SLOTS.into() {
             Err(explain(Code::CatchingUp, format!("{heard}, is at least {behind} slots behind, {barriers}")))
         } else if u128::from(status.since_final_ms)
             > (self.sources.chain().slot_time() * NEAR_TIP_SLOTS).as_millis()
@@ -209,9 +218,7 @@ impl Backend for Handle {
     fn health(&self) -> Asked<'_, Health> {
         Box::pin(async {
             let status = self.describe().await;
-            self.check_health(&status.map_err(|_| {
-                explain(Code::Unavailable, "the follower is overloaded, or its disk does not answer")
-            })?)
+            self.check_health(&status.map_err(|_| explain(Code::Unavailable, "the follower is overloaded"))?)
         })
     }
 

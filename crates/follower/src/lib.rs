@@ -21,6 +21,7 @@ mod left_behind;
 mod outbox;
 mod replica;
 mod sources;
+mod standing;
 
 pub use follower::{Config, Follower, run};
 pub use outbox::SourceId;

@@ -57,7 +57,8 @@ async fn certify(sources: &Sources, mut height: Height, end: Height, core: &mpsc
 }
 
 /// One with a gap fails its check.
-async fn short_proof(sources: &Sources, source: &Source, height: Height) -> Option<FinalityProof> {
+pub(super) async fn short_proof(sources: &Sources, source: &Source, height: Height) -> Option<FinalityProof> {
+    source.take_turn().await;
     let block = within(sources.timing.request, Stretches::abridged(&source.endpoint, height, false)).await;
     Some(block.ok()?.proof).filter(|it| check_proof(it, height, &sources.verifier).is_ok())
 }

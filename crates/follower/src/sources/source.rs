@@ -18,6 +18,9 @@ const PENALTY: Duration = Duration::from_secs(2);
 /// Differences below this are noise.
 const LEAST_TIME: Duration = Duration::from_millis(1);
 
+/// The proxy of `ops/haproxy.cfg` allows an address 200 requests a second, and other programs may share ours.
+const PROXY_SPACING: Duration = Duration::from_millis(10);
+
 const OUTDATED: &str =
     "has no /v1/barrier, so it cannot confirm that we are up to date; it needs release 0.2.0 or later";
 const NO_RELAY: &str = "takes no transfers from us, for it";
@@ -69,6 +72,8 @@ pub(super) struct Source {
     pub(super) endpoint: Endpoint,
     contact: watch::Sender<Contact>,
     record: Mutex<Record>,
+    /// When it may next be asked for a block, if it is behind a proxy. No node speaks TLS itself.
+    next_turn: Option<tokio::sync::Mutex<tokio::time::Instant>>,
 }
 
 impl Source {
@@ -86,9 +91,19 @@ impl Source {
             is_dead_end: false,
         };
         Self {
+            next_turn: endpoint.to_string().starts_with("https:").then(|| tokio::time::Instant::now().into()),
             endpoint: endpoint.abridged(),
             contact: watch::Sender::new(Contact::Untried),
             record: record.into(),
+        }
+    }
+
+    /// Waits until it may be asked for one more block or proof.
+    pub(super) async fn take_turn(&self) {
+        if let Some(next_turn) = &self.next_turn {
+            let mut next_turn = next_turn.lock().await;
+            tokio::time::sleep_until(*next_turn).await;
+            *next_turn = tokio::time::Instant::now() + PROXY_SPACING;
         }
     }
 
@@ -232,5 +247,21 @@ impl Drop for Stopwatch<'_> {
             (record.blocks, record.fault) = (record.blocks + 1, None);
         }
         (record.at, record.asked) = (Instant::now(), record.asked - 1);
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use futures_util::future::join_all;
+
+    use super::*;
+
+    #[tokio::test(start_paused = true)]
+    async fn a_source_behind_a_proxy_gets_half_of_what_the_proxy_allows_and_any_other_is_not_paced() {
+        for (url, seconds) in [("https://node.example", 10), ("http://node.example", 0)] {
+            let (source, began) = (Source::new(url.parse().unwrap()), tokio::time::Instant::now());
+            join_all((0..=1000).map(|_| source.take_turn())).await;
+            assert_eq!(began.elapsed().as_secs(), seconds, "{url}");
+        }
     }
 }

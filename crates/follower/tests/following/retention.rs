@@ -186,7 +186,6 @@ async fn an_old_batch_gets_only_so_many_look_ups_in_vain() {
 }
 
 #[tokio::test]
-#[should_panic(expected = "some must be sent again")]
 async fn paid_transfers_among_many_unpaid_get_their_receipts_at_the_first_try() {
     assert_eq!(receipts_among_many_unpaid().await, 8, "some must be sent again");
 }

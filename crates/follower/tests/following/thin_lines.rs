@@ -1,5 +1,6 @@
 //! Answers that come steadily, but take longer than a silent source is waited for.
 
+use std::sync::atomic::Ordering::SeqCst;
 use std::time::Duration;
 
 use tidewater_follower::Follower;
@@ -36,4 +37,16 @@ async fn a_dropped_block_is_awaited_for_as_long_as_its_bytes_come() {
         stage.endpoint().block(1, true).await.is_ok(),
         "it gives up on a dropped block that is still coming"
     );
+}
+
+#[tokio::test]
+async fn blocks_that_each_take_over_a_slot_are_not_each_asked_for_twice() {
+    let mut stage = Stage::new(0);
+    stage.follow(&[Conduct::Trickling(Duration::from_secs(1)); 6]).await;
+    for _ in 0..10 {
+        stage.grow(1);
+        stage.caught_up().await;
+    }
+    let asked = stage.world.blocks_asked.load(SeqCst);
+    assert!(asked < 18, "ten blocks were asked for {asked} times");
 }

@@ -1,6 +1,6 @@
 //! Answers from the archive.
 
-use std::collections::{BTreeMap, HashMap};
+use std::collections::{BTreeMap, BTreeSet, HashMap};
 use std::iter::from_fn;
 use std::ops::RangeInclusive;
 use std::sync::Arc;
@@ -10,9 +10,9 @@ use futures_util::future::{join, join_all};
 use rand::seq::SliceRandom;
 use tidewater_api::{Code, Problem};
 use tidewater_archive::Question;
-use tidewater_chain::{Height, Receipt, TransferId};
+use tidewater_chain::{Block, FinalityProof, Height, Receipt, TransferId};
 use tidewater_store::{Archive, Error};
-use tokio::time::{Instant, sleep};
+use tokio::time::{Instant, sleep, timeout};
 
 use super::{Outcome, Placed, Waiter};
 use crate::backend::{RETRY_AFTER, explain, report_failure};
@@ -121,22 +121,25 @@ async fn settle_archived(node: &Service, height: Height, mut waiters: Vec<(Waite
             continue;
         }
         let question = Question::Transfer { id: waiter.id, expires: waiter.transfer.payment.expires, before };
-        let asked = Instant::now();
+        let (id, asked) = (waiter.id, Instant::now());
         match node.recall_block(question).await {
             Ok(None) => answer_absent(waiter, height),
             Ok(Some((block, proof))) => {
-                let (proof, places): (_, HashMap<_, _>) =
-                    (Arc::new(proof), block.body().ids().iter().zip(0..).collect());
-                let others = waiters.extract_if(.., |(other, _)| places.contains_key(&other.id));
-                for waiter in others.map(|(other, _)| other).chain([waiter]) {
-                    let placed = Placed::new(&waiter.transfer, &block, &proof, places[&waiter.id]);
-                    waiter.answer(Outcome::Final(placed));
-                }
+                waiters.push((waiter, before));
+                answer_those_in(&block, proof, &mut waiters);
+                // It is not asked after twice, whatever block has come.
+                again.extend(reject(
+                    waiters.pop_if(|(it, _)| it.id == id).map(|it| it.0),
+                    &Code::Unavailable.into(),
+                ));
             }
             // Only `busy` says anything of the others. Those that there is no time for are told the same.
             Err(problem) => {
                 in_vain += asked.elapsed();
                 again.extend(reject([waiter], &problem));
+                if in_vain >= MOST_TIME_IN_VAIN && node.backend.is_follower() {
+                    let _ = timeout(MOST_TIME_IN_VAIN, read_lives(node, height, &mut waiters)).await;
+                }
                 if problem.code == Code::Busy || in_vain >= MOST_TIME_IN_VAIN {
                     again.extend(reject(waiters.drain(..).map(|(other, _)| other), &Code::Busy.into()));
                 }
@@ -144,6 +147,30 @@ async fn settle_archived(node: &Service, height: Height, mut waiters: Vec<(Waite
         }
     }
     again
+}
+
+fn answer_those_in(block: &Arc<Block>, proof: FinalityProof, waiters: &mut Vec<(Waiter, Height)>) {
+    let (proof, places): (_, HashMap<_, _>) = (Arc::new(proof), block.body().ids().iter().zip(0..).collect());
+    for (waiter, _) in waiters.extract_if(.., |(it, _)| places.contains_key(&it.id)) {
+        let placed = Placed::new(&waiter.transfer, block, &proof, places[&waiter.id]);
+        waiter.answer(Outcome::Final(placed));
+    }
+}
+
+/// Answers `waiters` from the dropped blocks of their lives, until one does not come. A batch's transfers mostly share those.
+async fn read_lives(node: &Service, height: Height, waiters: &mut Vec<(Waiter, Height)>) -> Option<()> {
+    let mut read = BTreeSet::from([0]);
+    loop {
+        let (waiter, before) = waiters.last().filter(|(it, _)| !it.client.is_closed())?;
+        let mut dropped = life(node, waiter.transfer.payment.expires).take_while(|it| it < before);
+        if let Some(next) = dropped.find(|it| !read.contains(it)) {
+            let (block, proof) = node.recall_block(Question::Block(next)).await.ok()??;
+            answer_those_in(&block, proof, waiters);
+            read.insert(next);
+        } else {
+            answer_absent(waiters.pop()?.0, height);
+        }
+    }
 }
 
 async fn settle_held(node: &Service, blocks: BTreeMap<Height, Vec<(Waiter, u32)>>) -> Vec<Waiter> {

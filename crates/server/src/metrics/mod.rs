@@ -242,6 +242,7 @@ impl Scrape {
             status.since_final_ms as f64 / 1000.,
         );
         self.gauge("pending_transfers", "Transfers submitted here and not yet final", status.pending as f64);
+        self.gauge("hung_disk", "1 while its disk does not answer", status.hung_disk.into());
     }
 
     /// Adds the gauges of a validator's part in consensus.
@@ -269,11 +270,6 @@ impl Scrape {
             "banned_by_stake",
             "Stake that says that it has banned this validator",
             status.banned_by_stake as f64,
-        );
-        self.gauge(
-            "hung_disk",
-            "1 while its votes wait for a disk that does not answer",
-            status.hung_disk.into(),
         );
         self.gauge("stalled", "1 while a slot gets no certificate", status.stall.is_some().into());
     }
