@@ -2,6 +2,7 @@
 
 use std::str::FromStr;
 use std::sync::Arc;
+use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
 use std::time::Duration;
 
 use bytes::Bytes;
@@ -47,6 +48,7 @@ pub struct Endpoint {
     is_abridged: bool,
     min_height: Option<Height>,
     silence: Option<Duration>,
+    received: Arc<AtomicUsize>,
 }
 
 impl FromStr for Endpoint {
@@ -60,6 +62,7 @@ impl FromStr for Endpoint {
             is_abridged: false,
             min_height: None,
             silence: None,
+            received: Arc::default(),
         })
     }
 }
@@ -97,6 +100,11 @@ impl Endpoint {
     /// take as long as they need. So can a liar's, so others must be asked meanwhile.
     pub fn until_silent_for(&self, silence: Duration) -> Self {
         Self { silence: Some(silence), ..self.clone() }
+    }
+
+    /// The same validator, where the bytes of [such downloads](Self::until_silent_for) are added to `received` as they come.
+    pub fn counting(self, received: Arc<AtomicUsize>) -> Self {
+        Self { received, ..self }
     }
 
     /// The same validator, over connections of its own.
@@ -313,7 +321,9 @@ impl Endpoint {
             (Limited::new(within(silence, opening).await?, MAX_ANSWER_BYTES), Vec::new());
         while let Some(frame) = timeout(silence, body.frame()).await.map_err(|_| Fault::TimedOut)? {
             let frame = frame.map_err(|error| Fault::unreachable(&*error))?;
-            bytes.extend_from_slice(&frame.into_data().unwrap_or_default());
+            let data = frame.into_data().unwrap_or_default();
+            self.received.fetch_add(data.len(), Relaxed);
+            bytes.extend_from_slice(&data);
         }
         Ok(bytes.into())
     }

@@ -12,6 +12,7 @@ use tidewater_server::{Admission, NEAR_TIP_SLOTS};
 use crate::outbox::{Outbox, SourceId};
 
 /// A block that has been checked: it is final, and these are all its transfers.
+#[derive(Clone)]
 pub struct Proven {
     pub(crate) block: Arc<Block>,
     pub(crate) proof: Arc<FinalityProof>,

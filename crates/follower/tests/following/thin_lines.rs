@@ -50,3 +50,11 @@ async fn blocks_that_each_take_over_a_slot_are_not_each_asked_for_twice() {
     let asked = stage.world.blocks_asked.load(SeqCst);
     assert!(asked < 18, "ten blocks were asked for {asked} times");
 }
+
+#[tokio::test]
+async fn a_dropped_block_that_outlasts_its_request_is_there_for_the_next() {
+    let mut stage = pruned().await;
+    stage.follow(&[Conduct::Trickling(Duration::from_secs(11))]).await;
+    stage.caught_up().await;
+    eventually("the block comes", async || stage.endpoint().block(1, true).await.ok()).await;
+}
