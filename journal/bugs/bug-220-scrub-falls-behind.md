@@ -12,5 +12,8 @@
 
 **What it cost.** Ten small reads a second, or 2 MB/s, on a young chain. After a year of full blocks, one who keeps them all reads 64 MB/s, and a round takes two months. The scrub of shares still pauses while the validator is swamped.
 
-**Still open.** All drop the same blocks first, for a log gives room back only from its front. We did not try to have a few keep each volume longer. With the same room that saves some old blocks at the price of as many newer copies, and once the history outgrows the disks that are left, no order saves all.
-`disks_that_are_emptied_faster_than_shares_are_remade_lose_no_block` is expected to fail.
+**All dropped the same blocks first,** for a log gives room back only from its front. Now [each validator keeps a different sample](../sampling-old-blocks.md) of what it drops.
+`disks_that_each_hold_a_part_of_the_history_bring_all_back_…` empties 14 disks of 21 at once, and loses nothing.
+
+**What cannot be mended.** Blocks are lost if the disks that are left have no room for them. In `disks_that_are_emptied_faster_than_shares_are_remade_lose_no_block` one disk is left, with room for half of the history, and a second is too short to copy the rest.
+It is expected to fail. Between that case and ample room, the samples overlap, so some blocks can be lost that would just have fitted. Only knowing which disks will fail could prevent that.

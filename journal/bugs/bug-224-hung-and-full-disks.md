@@ -15,4 +15,20 @@ A disk that anything else fills still stops its validator with an error.
 
 **Found later,** by a model that tested this fix and wrote none of it. A validator that took no transfers said `busy` even to one that was final. It now judges each, and turns away only new ones. No test in CI covers that.
 
-**Still open,** from the same tester. If the absent are removed instead of returning, the hand-over fills the disks with new shares before the boundary. The fix to try is to hand over the oldest volume first, and to drop as it goes. `removing_the_absent_lets_blocks_go_…` is expected to fail.
+## Removing the absent filled the disks
+
+The same tester found it. Three real validators with 13 MB free and 20 MB of shares removed the fourth, and one stopped within seconds with "No space left on device".
+
+**Cause.** Once a change is known, a block can go only after its new shares are made. Those were copied newest first, with no look at the room, while dropping goes oldest first.
+
+**The fix.** [The volumes that anyone waits to drop go first](../../crates/archive/src/rationing.rs). Under the last reserve of 4 GiB only they are made, and under five eighths of it none.
+A nearly full disk writes a checkpoint in each replay window while that frees a file, and takes no transfers with under a quarter of that reserve while room is on its way back.
+The three now run on, cross the boundary and drop 64 blocks. Their logs were smaller than one file, so they got no room back, and ended the hand-over when they were given more.
+
+**Tests.** Those of [full_disks.rs](../../crates/archive/tests/archive/full_disks.rs). The former expected failure had no free space in its world, and allowed 49 new shares. It now has a nearly full disk, and allows 4.
+
+**What it cost.** On such a disk a hand-over takes about four volumes in each 3 s, and remakes shares that could have been copied.
+
+**Still open.** Each validator must make the shares that the others wait for too. If their logs begin further apart than they have room for, all wait until they are given some: `a_hand_over_ends_though_the_logs_begin_further_apart_…` is expected to fail.
+There no order helps, for those whose logs begin later must make twenty shares for the first, and have room for sixteen. A liar that keeps calling for other volumes can use the room up too.
+We weighed heeding only a fifth of the stake on one volume, but honest validators with different disks would then never be heeded.

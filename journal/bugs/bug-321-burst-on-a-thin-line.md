@@ -10,6 +10,8 @@
 
 **The cost.** A liar can keep a request open until another source gives the block. The lowest block is still asked of every source in turn, which slows a thin line.
 
-**Still open.** A dropped block that is fetched again has one request's time in all. That limit is also what gives a client its `unavailable`, which a trickling liar could otherwise put off for ever. `a_dropped_block_is_awaited_for_as_long_as_its_bytes_come` is expected to fail.
+**A dropped block** that is fetched again has one request's time in all, so on a thin line it never came. That limit is also what gives a client its `unavailable`, which a trickling liar could otherwise put off for ever.
+So the request still ends, and `a_dropped_block_is_awaited_for_as_long_as_its_bytes_come` is expected to fail. But the download now goes on while its bytes come, and the next request gets it: `a_dropped_block_that_outlasts_its_request_is_there_for_the_next`. Four such blocks are kept in memory.
 
-**Still open, with several sources.** A model that tested the fix, and wrote none of it, gave a follower six sources and 3 Mbit/s for a chain of 2.2. It was 60 to 85 blocks behind after 80 s, and losing ground, for `overdue` asks for another copy after a slot though bytes are coming. With one source it keeps up. No fix has been tried, and no test shows it.
+**With several sources.** A model that tested the fix, and wrote none of it, gave a follower six sources and 3 Mbit/s for a chain of 2.2. It was 60 to 85 blocks behind after 80 s, for it asked for another copy after a slot though bytes were coming.
+It now waits twice the median time of its last nine blocks, from one slot up to sixteen. Going by the bytes that come would have let a liar trickle. `blocks_that_each_take_over_a_slot_are_not_each_asked_for_twice` counts the copies. On a thin line, a source that stalls now costs that much longer.

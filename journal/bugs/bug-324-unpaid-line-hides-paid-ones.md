@@ -10,4 +10,6 @@
 
 **The cost.** Each unpaid old transfer takes a look-up of its own, one after another, so a batch with many is slower.
 
-**A bug that this fix caused.** A model that tested the fix, and wrote none of it, sent 300 expired transfers: they took minutes, or about a quarter of an hour with a source paused, and kept their address from other old receipts. Now a pass, which has up to 128 lines of a batch, stops after 5 s of failed look-ups and tells the rest `busy`. Its order is random, so a batch that is sent again gets further. `an_old_batch_gets_only_so_many_look_ups_in_vain` fails without that. Its first draft wrongly took a batch for one pass. Fetching every block of the shared window was weighed and not tried: one request could have validators rebuild them all. So among many unpaid transfers a paid one may need several tries, which `paid_transfers_among_many_unpaid_…` shows as an expected failure.
+**A bug that this fix caused.** A model that tested the fix, and wrote none of it, sent 300 expired transfers: they took minutes, or about a quarter of an hour with a source paused, and kept their address from other old receipts. Now a pass, which has up to 128 lines of a batch, stops after 5 s of failed look-ups and tells the rest `busy`. Its order is random, so a batch that is sent again gets further. `an_old_batch_gets_only_so_many_look_ups_in_vain` fails without that. Its first draft wrongly took a batch for one pass. Fetching every block of the shared window was weighed and not tried: one request could have validators rebuild them all. So among many unpaid transfers a paid one needed several tries, which `paid_transfers_among_many_unpaid_…` shows.
+
+**That is now mended.** After those 5 s, a follower reads the blocks of the remaining transfers' lives for up to 5 s more, one at a time, which is no more than the client could ask for itself. Those give the receipts, and show the others to have expired. If they are too many for that time, the rest are still told `busy`.
