@@ -193,6 +193,7 @@ A page called *attacked* tells of an attempt to break a design, and is listed af
 
 - [The coded archive](archive.md): shares of old blocks, and why they need no certificate
 - [Keeping blocks while there is room](keeping-blocks.md): when a disk is short, remaking from one whole copy, and restoring from a follower
+- [Each validator keeps other old blocks](sampling-old-blocks.md): what survives a loss of over 60% of the shares
 - [Certified snapshots](snapshots.md): joining an old chain, and proving a balance
 - [The archive, snapshots and time, attacked](years-attacked.md): how a leap lost blocks, and what else was tried
 - [What was only suspected of disks and the archive](suspected-disks.md): twelve leads, and readers who fill a thin line
@@ -556,3 +557,6 @@ The first 47 are numbered by their harm, worst first. Those that are still open 
 - [346. A damaged transfer at the log's end needed `confirm`](bugs/bug-346-last-transfer-needs-confirm.md)
 - [347. The spare watermark was not read if the first was damaged](bugs/bug-347-spare-watermark-unread.md)
 - [348. A trusted hash that was set too soon halted its validator](bugs/bug-348-trusted-hash-set-too-soon.md)
+- [375. A follower whose disk hung gave no status](bugs/bug-375-no-status-with-a-hung-disk.md)
+- [376. A validator with a full disk said that it needed only time](bugs/bug-376-full-disk-is-catching-up.md)
+- [377. `restore` at a validator of 0.2.0 blamed the user's rights](bugs/bug-377-restore-blames-the-user.md)
