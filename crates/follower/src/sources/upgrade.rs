@@ -4,12 +4,13 @@
 use std::sync::Arc;
 
 use futures_util::{StreamExt, stream};
-use tidewater_chain::{Finality, FinalityProof, Height, Record};
+use tidewater_chain::{Finality, Height, Record};
 use tidewater_store::Archive;
 use tokio::sync::{Semaphore, mpsc};
 use tokio::task::spawn_blocking;
 use tokio::time::timeout;
 
+use super::fetch::is_best;
 use super::recall::hedge;
 use super::shorten::short_proof;
 use super::{News, Source, Sources};
@@ -61,8 +62,4 @@ async fn one_round(sources: &Sources, height: Height) -> Option<Finality> {
 
 async fn one_round_from(sources: &Sources, source: &Source, height: Height) -> Option<Finality> {
     short_proof(sources, source, height).await.filter(is_best).map(|proof| proof.finality)
-}
-
-pub(super) fn is_best(proof: &FinalityProof) -> bool {
-    proof.descendants.is_empty() && matches!(proof.finality, Finality::OneRound(_))
 }
