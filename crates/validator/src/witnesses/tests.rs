@@ -156,20 +156,35 @@ fn a_window_that_others_have_skipped_ahead_does_not_bound_our_reach() {
     }
 }
 
+/// So the fence that covers our votes covers our words.
 #[test]
-fn we_speak_in_the_window_after_all_that_we_have_skipped_ahead_so_a_fence_costs_one_more() {
-    let next = Window(2).plus(SKIP_AHEAD_WINDOWS);
-    for (fence, words) in [(Window(next.0 - 1), 1), (next, 0)] {
-        let mut voter = Voter::new();
-        let Bench { cx, consensus, peers, .. } = &mut voter.0;
-        consensus.vote_from(1);
-        consensus.on_resumed(Window(0), next);
-        cx.now += cx.timing.quiet;
-        consensus.watch_leaders(cx, peers, 1, |_, _| Arriving::default());
-        voter.1.on_fenced(&mut voter.0.cx, voter.0.consensus.votor(), fence.first());
-        voter.hear(Header { slot: next.first(), ..A }, [1]);
-        assert_eq!(voter.witnessed().len(), words);
-    }
+fn a_witness_attests_no_further_ahead_than_it_may_vote() {
+    let (mut voter, beyond) = (Voter::new(), Window(2).plus(SKIP_AHEAD_WINDOWS));
+    let Bench { cx, consensus, peers, .. } = &mut voter.0;
+    consensus.vote_from(1);
+    consensus.on_resumed(Window(0), beyond);
+    cx.now += cx.timing.quiet;
+    consensus.watch_leaders(cx, peers, 1, |_, _| Arriving::default());
+    voter.1.first_slot = Some(1);
+    let [near, far] = [beyond.first() - 1, beyond.first()].map(|slot| Header { slot, ..A });
+    [near, far].into_iter().for_each(|block| voter.hear(block, [1]));
+    assert_eq!(voter.witnessed(), [near]);
+
+    // The log reaches so far already, and no sync ends here.
+    Window(1).slots().for_each(|slot| voter.0.certify(Claim::Skip(slot)));
+    let Voter(bench, ours) = &mut voter;
+    ours.bear_witness(&mut bench.cx, view!(bench));
+    assert_eq!(voter.witnessed(), [far]);
+}
+
+#[test]
+fn a_witness_attests_from_its_fence_on_and_not_before() {
+    let (mut voter, fence) = (Voter::new(), Window(2).first());
+    (1..fence).for_each(|slot| voter.0.certify(Claim::Skip(slot)));
+    voter.1.on_fenced(&mut voter.0.cx, voter.0.consensus.votor(), fence);
+    let [before, first] = [fence - 1, fence].map(|slot| Header { slot, ..A });
+    [before, first].into_iter().for_each(|block| voter.hear(block, [1]));
+    assert_eq!(voter.witnessed(), [first]);
 }
 
 #[test]

@@ -33,7 +33,6 @@ fn timeouts_outgrow_delays_of_five_seconds_within_four_minutes() {
 }
 
 #[test]
-#[should_panic(expected = "honest leaders: slot 84 of 4 is skipped")]
 fn an_honest_leader_keeps_its_slots_in_the_first_window_after_a_needed_witness_passes_its_fence() {
     // About one timing in twelve shows it.
     assert_passes_under_timings(750_945, 128);
