@@ -83,8 +83,7 @@ fn one_who_comes_back_over_a_thin_line_has_its_certificates_within_two_seconds()
     for Forecast { violations, .. } in forecasts(scenario("thin-return.toml")) {
         let (late, others): (Vec<_>, Vec<_>) =
             violations.iter().partition(|it| it.contains("was certified only after"));
-        // That returning leaders are skipped is known too.
-        assert!(others.iter().all(|it| it.contains("skipped")), "{others:?}");
+        assert!(others.is_empty(), "{others:?}");
         assert!(late.is_empty(), "{late:?}");
     }
 }

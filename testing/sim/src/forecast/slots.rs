@@ -97,7 +97,13 @@ pub(super) fn rows(stage: &Stage, diaries: &[Diary], run: &Range<Nanos>) -> Vec<
         };
         let start = starts.iter().copied().max().unwrap_or(0);
         window_start = if Window::starts_at(slot) { start } else { window_start };
+        // At one who was cut off, the slots that the others have skipped meanwhile start only after the heal.
+        let first_certified = seen.iter().filter_map(|it| it.certified).min().unwrap_or(run.end);
+        let was_cut_off = |split: &Range<Nanos>| {
+            split.contains(&first_certified) && at(leader_id, slot).certified.is_none_or(|it| it >= split.end)
+        };
         let present = diaries[usize::from(leader_id)].was_present(start)
+            && (blocks.contains_key(&slot) || !splits.iter().any(was_cut_off))
             && !splits.iter().any(|split| split.start <= start + SECOND && window_start < split.end);
         let row = Row {
             slot,
