@@ -318,8 +318,8 @@ impl Leader {
         let tuning = Tuning { block_transfers: shape.limit.min(most), slice_pieces, ..cx.tuning };
         cx.effects.count(Counter::BlocksThrottled, usize::from(shape.limit < most));
         cx.effects.count(Counter::BlocksSelfThrottled, usize::from(shape.is_own_limit));
-        // A slice that is not full mostly says that we are still here, and every relay sends it to all.
-        let longest = cx.timing.quiet / 2;
+        // A slice that is not full mostly says that we are still here, and every relay sends it to all. Voters allow for a queue.
+        let longest = (cx.timing.quiet + cx.queue) / 2;
         let least = if shape.is_tight { cx.timing.slot / 2 } else { Duration::ZERO };
         let slice_interval = cx.spaced(cx.timing.slice_interval).max(least).min(longest);
         Builder::new(slot, footing, close_at, Timing { slice_interval, ..cx.timing }, &tuning)

@@ -43,6 +43,17 @@ impl First {
 }
 
 #[test]
+fn an_empty_block_is_one_slice_while_the_network_is_congested() {
+    let slices = |queue_ms| {
+        let mut first = First::new(0);
+        first.0.cx.queue = Duration::from_millis(queue_ms);
+        first.next_block(Some(1));
+        first.next_block(Some(1)).unwrap().header().slices
+    };
+    assert_eq!([0, 1_000].map(slices), [4, 1]);
+}
+
+#[test]
 fn nothing_is_signed_until_the_log_says_for_good_that_we_lead() {
     let mut first = First::new(0);
     assert!(first.poll(Some(1)).is_none() && first.poll(Some(1)).is_none());
