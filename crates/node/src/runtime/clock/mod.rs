@@ -30,6 +30,22 @@ pub fn wall_clock_ms() -> UnixMs {
     UNIX_EPOCH.elapsed().unwrap_or_default().as_millis() as UnixMs
 }
 
+/// Whether the kernel says that a time service, such as NTP, has set the wall clock. Not if a sandbox forbids the question.
+#[cfg(target_os = "linux")]
+#[expect(unsafe_code, reason = "neither std nor rustix has this call")]
+fn is_synchronized() -> bool {
+    // SAFETY: a `timex` is plain integers, so all zeros is one.
+    let mut state: libc::timex = unsafe { std::mem::zeroed() };
+    // SAFETY: the pointer is to that `timex`. It names no mode, so the call changes nothing else.
+    let result = unsafe { libc::adjtimex(&raw mut state) };
+    result >= 0 && state.status & libc::STA_UNSYNC == 0
+}
+
+#[cfg(not(target_os = "linux"))]
+fn is_synchronized() -> bool {
+    false
+}
+
 /// Refuses to launch a chain before the start in its genesis, for its blocks would be dated in the future.
 pub(crate) fn check_start(start_ms: UnixMs) -> Result<()> {
     let ahead_ms = i128::from(start_ms) - i128::from(wall_clock_ms());
@@ -53,6 +69,7 @@ pub(crate) struct Clock {
     chain_ms: Option<UnixMs>,
     /// Only where the chain's time cannot leap back.
     ceiling: Option<Ceiling>,
+    was_synchronized: bool,
     has_warned: bool,
 }
 
@@ -66,6 +83,7 @@ impl Clock {
             agreed: None,
             chain_ms: None,
             ceiling,
+            was_synchronized: false,
             has_warned: false,
         }
     }
@@ -77,7 +95,18 @@ impl Clock {
 
     /// The time, when the last final block is dated `chain_ms`.
     pub(super) fn read(&mut self, chain_ms: UnixMs) -> UnixMs {
+        if !self.was_synchronized && is_synchronized() {
+            self.on_synchronized();
+        }
         self.read_at((self.wall_clock)(), uptime(), chain_ms)
+    }
+
+    /// A machine may boot with the time of its shutdown, which a stalled chain agrees with. So the first time that NTP has set the
+    /// clock, the next reading counts as our first, just as if the start had waited for it. A ceiling still holds.
+    fn on_synchronized(&mut self) {
+        if !std::mem::replace(&mut self.was_synchronized, true) {
+            self.believed = None;
+        }
     }
 
     fn read_at(&mut self, wall_ms: UnixMs, uptime: Duration, chain_ms: UnixMs) -> UnixMs {

@@ -11,10 +11,22 @@ fn rule(protocol: u16) -> TimeRule {
 /// How far ahead of the truth it reads, in seconds, at each of these looks: the uptime, and how far ahead the wall clock
 /// and the chain are. It starts on the first.
 fn errors_under<const N: usize>(protocol: u16, looks: [(u64, i64, i64); N]) -> [i64; N] {
+    errors_if_synchronized_from(u64::MAX, protocol, looks)
+}
+
+/// The same, if the kernel says from that uptime on that NTP has set the clock.
+fn errors_if_synchronized_from<const N: usize>(
+    from: u64,
+    protocol: u16,
+    looks: [(u64, i64, i64); N],
+) -> [i64; N] {
     let ms = |uptime: u64, ahead: i64| (START + uptime as i64 + ahead) as UnixMs * 1000;
     let dir = tempfile::tempdir().unwrap();
     let mut clock = Clock::open(dir.path(), rule(protocol), wall_clock_ms);
     looks.map(|(at, wall, chain)| {
+        if at >= from {
+            clock.on_synchronized();
+        }
         (clock.read_at(ms(at, wall), Duration::from_secs(at), ms(at, chain)) as i64 - ms(at, 0) as i64) / 1000
     })
 }
@@ -66,11 +78,33 @@ fn a_brief_jump_back_in_a_stall_misdates_nothing_afterwards() {
     assert_eq!(errors_under(2, [(0, 0, -25), (1, -30, -26), (2, 0, -27)]), [0, -30, 0]);
 }
 
-/// As after an hour's power cut of machines that boot with the time of their shutdown.
+/// As after an hour's power cut of machines that boot with the time of their shutdown. The chain may have resumed meanwhile.
+#[test]
+fn a_clock_that_boots_at_the_last_blocks_time_is_believed_once_ntp_has_set_it() {
+    for chain in [-3_603, -3_600] {
+        let looks = [(0, -3_600, -3_600), (3, 0, chain), (4, 0, chain)];
+        assert_eq!(errors_if_synchronized_from(3, 2, looks), [-3_600, 0, 0]);
+    }
+}
+
+#[test]
+fn a_jump_after_the_first_synchronization_is_doubted_also_before_the_first_block() {
+    assert_eq!(errors_if_synchronized_from(0, 2, [(0, 0, 0), (3, DAY, -3)]), [0; 2]);
+    let looks = [(0, -3_600, -3_600), (3, 0, -3_603), (4, DAY, -3_604)];
+    assert_eq!(errors_if_synchronized_from(3, 2, looks), [-3_600, 0, 0]);
+}
+
+#[test]
+fn the_first_synchronization_brings_no_jump_ahead_where_the_time_cannot_leap_back() {
+    assert_eq!(errors_if_synchronized_from(3, 1, [(0, 0, 0), (3, DAY, 0)]), [0; 2]);
+}
+
+/// Nothing tells this from a false jump.
 #[test]
 #[should_panic(expected = "the true time is doubted")]
-fn a_clock_that_boots_at_the_last_blocks_time_is_believed_once_it_is_set() {
-    let [_, error] = errors_under(2, [(0, -3_600, -3_600), (3, 0, -3_603)]);
+fn a_clock_that_boots_at_the_last_blocks_time_is_believed_once_it_is_set_by_hand() {
+    let [_, error, later] = errors_under(2, [(0, -3_600, -3_600), (3, 0, -3_603), (123, 0, -3_603)]);
+    assert_eq!(later, 0, "far worse than is known");
     assert_eq!(error, 0, "the true time is doubted");
 }
 
