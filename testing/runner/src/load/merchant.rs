@@ -1,8 +1,9 @@
 //! A merchant's bookkeeping: what to send now and where, what is still owed, and the record of it all.
 
+mod retries;
+
 use std::cmp::Reverse;
 use std::collections::{BinaryHeap, VecDeque};
-use std::mem;
 
 use borsh::BorshSerialize;
 use foldhash::HashMap;
@@ -12,6 +13,7 @@ use tidewater_report::record::Entry;
 use tidewater_scenario::clock::{MS, Micros, SECOND};
 use tidewater_scenario::plan::Plan;
 
+use self::retries::{Reason, Retries};
 use super::routes::{Route, Routes};
 use super::schedule::Scheduled;
 
@@ -24,10 +26,6 @@ const MAX_PATIENCE_FACTOR: u32 = 3;
 const RETRY_AFTER_US: Micros = 200 * MS;
 /// How long a transfer that was sent more than once is remembered, so that late answers are recorded too.
 const REMEMBER_US: Micros = 20 * SECOND;
-/// Retries may come this much faster than the load at its peak.
-const RETRY_FACTOR: f64 = 2.0;
-/// How much unused allowance for retries may pile up: enough for all that a failed stream owed.
-const RETRY_BURST_S: f64 = 1.5;
 
 pub(super) struct Merchant {
     pub(super) routes: Routes,
@@ -47,13 +45,7 @@ pub(super) struct Merchant {
     owed: usize,
     sent: HashMap<TransferId, Sent>,
     alarms: BinaryHeap<Reverse<(Micros, TransferId)>>,
-    /// To be sent again, oldest first.
-    retries: BinaryHeap<Reverse<(u32, TransferId)>>,
-    /// Retries are held in proportion to the load, and to what blocks can carry. Otherwise a backlog of a million
-    /// would be sent again in full every time that it was told "busy", or a stream failed.
-    retries_per_s: f64,
-    allowance: f64,
-    allowed_us: Micros,
+    retries: Retries,
 }
 
 struct Sent {
@@ -69,8 +61,16 @@ struct Sent {
 enum Stage {
     Asked(Route),
     Refused { avoid: Option<Route> },
-    Queued { avoid: Option<Route> },
+    Queued { avoid: Option<Route>, reason: Reason },
     Answered,
+}
+
+impl Stage {
+    const STRANDED: Self = Self::Queued { avoid: None, reason: Reason::Stranded };
+
+    fn unanswered_by(route: Route) -> Self {
+        Self::Queued { avoid: Some(route), reason: Reason::Unanswered }
+    }
 }
 
 impl Merchant {
@@ -90,12 +90,10 @@ impl Merchant {
             owed: 0,
             sent: HashMap::default(),
             alarms: BinaryHeap::new(),
-            retries: BinaryHeap::new(),
-            retries_per_s: part.share
-                * (RETRY_FACTOR * plan.scenario.peak_rate())
-                    .min(f64::from(plan.scenario.block_transfers) / slot_s),
-            allowance: 0.0,
-            allowed_us: 0,
+            retries: Retries::new(
+                part.share * plan.scenario.peak_rate(),
+                part.share * f64::from(plan.scenario.block_transfers) / slot_s,
+            ),
         }
     }
 
@@ -129,6 +127,9 @@ impl Merchant {
             self.alarms.pop();
             self.ring(id, alarm_us, now_us);
         }
+        while let Some(behind) = self.routes.take_fallen_behind() {
+            self.strand(&[Stage::unanswered_by(behind)]);
+        }
         if route.is_some() {
             self.retry(now_us);
         }
@@ -138,24 +139,24 @@ impl Merchant {
         match self.sent.get(&id).filter(|sent| sent.alarm_us == alarm_us).map(|sent| sent.stage) {
             Some(Stage::Asked(route)) => {
                 self.routes.timed_out(route, now_us);
-                self.enter(id, Stage::Queued { avoid: Some(route) }, 0);
+                let is_held = self.routes.keeps_up(route);
+                self.enter(id, if is_held { Stage::unanswered_by(route) } else { Stage::STRANDED }, 0);
             }
-            Some(Stage::Refused { avoid }) => self.enter(id, Stage::Queued { avoid }, 0),
+            Some(Stage::Refused { avoid }) => {
+                self.enter(id, Stage::Queued { avoid, reason: Reason::Refused }, 0)
+            }
             Some(Stage::Answered) => drop(self.sent.remove(&id)),
             Some(Stage::Queued { .. }) | None => {}
         }
     }
 
     fn retry(&mut self, now_us: Micros) {
-        let elapsed_s =
-            now_us.saturating_sub(mem::replace(&mut self.allowed_us, now_us)) as f64 / SECOND as f64;
-        let most = (self.retries_per_s * RETRY_BURST_S).max(1.0);
-        self.allowance = (self.allowance + elapsed_s * self.retries_per_s).min(most);
-        while self.allowance >= 1.0
-            && let Some(Reverse((_, id))) = self.retries.pop()
-        {
-            if let Some(Stage::Queued { avoid }) = self.sent.get(&id).map(|sent| sent.stage) {
-                self.allowance -= 1.0;
+        self.retries.allow_until(now_us);
+        while let Some((id, why)) = self.retries.pop() {
+            if let Some(Stage::Queued { avoid, reason }) = self.sent.get(&id).map(|sent| sent.stage)
+                && reason == why
+            {
+                self.retries.charge(reason);
                 self.send_or_queue(id, self.routes.best(now_us, avoid), now_us);
             }
         }
@@ -163,7 +164,7 @@ impl Merchant {
 
     fn send_or_queue(&mut self, id: TransferId, route: Option<Route>, now_us: Micros) {
         let (Some(route), Some(sent)) = (route, self.sent.get_mut(&id)) else {
-            return self.enter(id, Stage::Queued { avoid: None }, 0);
+            return self.enter(id, Stage::STRANDED, 0);
         };
         sent.attempts += 1;
         tidewater_api::write_line(&sent.transfer, &mut self.outboxes[route]);
@@ -178,7 +179,7 @@ impl Merchant {
         let Some(sent) = self.sent.get_mut(&id) else { return };
         (sent.stage, sent.alarm_us) = (stage, alarm_us);
         match stage {
-            Stage::Queued { .. } => self.retries.push(Reverse((sent.number, id))),
+            Stage::Queued { reason, .. } => self.retries.push(sent.number, id, reason),
             _ => self.alarms.push(Reverse((alarm_us, id))),
         }
     }
@@ -190,9 +191,13 @@ impl Merchant {
         }
         self.outboxes[route].clear();
         self.record(&Entry::Lost { at_us: now_us, validator: self.routes.validator(route), reason });
-        let owed = self.sent.iter().filter(|(_, sent)| sent.stage == Stage::Asked(route));
+        self.strand(&[Stage::Asked(route), Stage::unanswered_by(route)]);
+    }
+
+    fn strand(&mut self, stages: &[Stage]) {
+        let owed = self.sent.iter().filter(|(_, sent)| stages.contains(&sent.stage));
         for id in owed.map(|(id, _)| *id).collect::<Vec<_>>() {
-            self.enter(id, Stage::Queued { avoid: None }, 0);
+            self.enter(id, Stage::STRANDED, 0);
         }
     }
 

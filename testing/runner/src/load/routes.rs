@@ -36,6 +36,7 @@ struct Link {
     /// When it entered its state or, while it is open, last said anything.
     since_us: Micros,
     height: Height,
+    lags: bool,
     rose_us: Micros,
     receipt_us: Micros,
     shunned_until_us: Micros,
@@ -79,11 +80,23 @@ impl Routes {
         })
     }
 
+    /// Whether its validator is about as far on as any other. One that is not may be cut off.
+    pub(super) fn keeps_up(&self, route: Route) -> bool {
+        self.links.iter().all(|other| other.height <= self.links[route].height + MAX_LAG_BLOCKS)
+    }
+
+    /// A route that has ceased to keep up since the last call.
+    pub(super) fn take_fallen_behind(&mut self) -> Option<Route> {
+        (0..self.links.len()).find(|&route| {
+            let lags = !self.keeps_up(route);
+            !std::mem::replace(&mut self.links[route].lags, lags) && lags
+        })
+    }
+
     fn is_good(&self, route: Route, now_us: Micros) -> bool {
         let link = &self.links[route];
-        let keeps_up = self.links.iter().all(|other| other.height <= link.height + MAX_LAG_BLOCKS);
         let moves = now_us < link.rose_us + self.patience_us;
-        link.state == State::Open && keeps_up && moves && now_us >= link.shunned_until_us
+        link.state == State::Open && self.keeps_up(route) && moves && now_us >= link.shunned_until_us
     }
 
     /// The routes to open now: the closed ones that are nearer than the good ones that we need.

@@ -1,3 +1,5 @@
+use std::mem;
+
 use tidewater_chain::Hash;
 use tidewater_scenario::Scenario;
 use tidewater_scenario::plan::Host;
@@ -71,37 +73,61 @@ fn a_bad_receipt_settles_nothing_and_a_lost_stream_is_made_up_for_at_once() {
     assert!(!merchant.is_drained() && !merchant.outboxes[1].is_empty());
 }
 
-mod known_issues {
-    use super::*;
+const HEALED: Micros = T + 53 * SECOND;
 
-    /// Nothing is answered in a stall of 53 s, but for a "busy" to the last transfer. Then all that is sent has its receipt at
-    /// once, and the last has 29 blocks to live.
-    #[test]
-    #[should_panic(expected = "is not sent again within its life")]
-    fn a_transfer_that_was_turned_away_in_a_long_stall_is_sent_again_within_its_life() {
-        let plan = Scenario { validators: 2, rate: 500.0, ..Scenario::default() };
-        let plan = Plan::new(plan, vec![Host::local()], vec![0; 2], "".into()).unwrap();
-        let (mut merchant, gap_us) = (Merchant::new(&plan, 0), (2_000.0 / plan.merchants[0].share) as Micros);
-        let (healed, mut last) = (T + 53 * SECOND, ID);
-        for at_us in (T..healed).step_by(gap_us as usize) {
-            last.0[..8].copy_from_slice(&at_us.to_le_bytes());
-            merchant.upcoming.push_back(Scheduled {
-                at_us,
-                id: last,
-                transfer: Transfer::from_bytes(&[0; 160]),
-            });
-            sent_at(&mut merchant, at_us);
-        }
-        let Stage::Asked(route) = merchant.sent[&last].stage else { panic!("it has not been sent") };
-        merchant.rejected(route, last, Code::Busy, Some(400), healed);
-        for now_us in (healed..healed + 29 * 400 * MS).step_by(100 * MS as usize) {
-            sent_at(&mut merchant, now_us);
-            let asked = merchant.sent.iter().filter(|(_, sent)| matches!(sent.stage, Stage::Asked(_)));
-            for id in Vec::from_iter(asked.map(|(id, _)| *id)) {
-                merchant.receipt(route, Inclusion { id, ..receipt() }, 0, true, now_us);
-            }
-        }
-        let waits = merchant.sent.get(&last).is_some_and(|sent| sent.stage != Stage::Answered);
-        assert!(!waits, "it is not sent again within its life, for older ones go first");
+/// A merchant that has had no answer in a stall, with its rate a second and its last transfer.
+fn after_a_long_stall() -> (Merchant, f64, TransferId) {
+    let plan = Scenario { validators: 2, rate: 500.0, ..Scenario::default() };
+    let plan = Plan::new(plan, vec![Host::local()], vec![0; 2], "".into()).unwrap();
+    let (mut merchant, gap_us) = (Merchant::new(&plan, 0), (2_000.0 / plan.merchants[0].share) as Micros);
+    let mut last = ID;
+    for at_us in (T..HEALED).step_by(gap_us as usize) {
+        last.0[..8].copy_from_slice(&at_us.to_le_bytes());
+        merchant.upcoming.push_back(Scheduled { at_us, id: last, transfer: Transfer::from_bytes(&[0; 160]) });
+        sent_at(&mut merchant, at_us);
     }
+    (merchant, 500.0 * plan.merchants[0].share, last)
+}
+
+/// The last transfer is told "busy". Then all that is sent has its receipt at once, and the last has 29 blocks to live.
+#[test]
+fn a_transfer_that_was_turned_away_in_a_long_stall_is_sent_again_within_its_life() {
+    let (mut merchant, _, last) = after_a_long_stall();
+    let Stage::Asked(route) = merchant.sent[&last].stage else { panic!("it has not been sent") };
+    merchant.rejected(route, last, Code::Busy, Some(400), HEALED);
+    for now_us in (HEALED..HEALED + 29 * 400 * MS).step_by(100 * MS as usize) {
+        sent_at(&mut merchant, now_us);
+        let asked = merchant.sent.iter().filter(|(_, sent)| matches!(sent.stage, Stage::Asked(_)));
+        for id in Vec::from_iter(asked.map(|(id, _)| *id)) {
+            merchant.receipt(route, Inclusion { id, ..receipt() }, 0, true, now_us);
+        }
+    }
+    let waits = merchant.sent.get(&last).is_some_and(|sent| sent.stage != Stage::Answered);
+    assert!(!waits, "it is not sent again within its life, for older ones go first");
+}
+
+#[test]
+fn the_whole_backlog_of_a_failed_stream_is_sent_elsewhere_within_two_slots() {
+    let (mut merchant, ..) = after_a_long_stall();
+    merchant.lost(0, "it was killed".to_owned(), HEALED);
+    merchant.lost(1, "it was killed".to_owned(), HEALED);
+    merchant.routes.heard(1, HEALED, 1);
+    merchant.tick(HEALED + 800 * MS);
+    assert_eq!(merchant.sent.values().filter(|sent| sent.stage != Stage::Asked(1)).count(), 0);
+}
+
+#[test]
+fn the_overdue_backlog_of_a_validator_that_falls_behind_is_sent_elsewhere_within_two_slots() {
+    let (mut merchant, ..) = after_a_long_stall();
+    merchant.routes.heard(1, HEALED, HEALED / SECOND + 3);
+    merchant.tick(HEALED + 800 * MS);
+    assert_eq!(merchant.sent.values().filter(|sent| sent.stage == Stage::unanswered_by(0)).count(), 0);
+    assert!(merchant.sent.values().all(|sent| sent.stage != Stage::STRANDED));
+}
+
+#[test]
+fn unanswered_transfers_are_sent_again_at_no_more_than_twice_the_load() {
+    let (merchant, rate, _) = after_a_long_stall();
+    let retries: u32 = merchant.sent.values().map(|sent| sent.attempts - 1).sum();
+    assert!((1.9..=2.0).contains(&(f64::from(retries) / (53.0 * rate))), "{retries} retries");
 }
