@@ -26,6 +26,8 @@ pub(crate) struct Context {
     pub(crate) queue: Duration,
     /// How many transfers a slot the network carries, as [`crate::flow`] last found.
     pub(crate) network_capacity: usize,
+    /// How many a block may hold all the same if they are about to expire.
+    pub(crate) urgent_limit: usize,
     pub(crate) now: Time,
     /// What the wall clock last read, and when.
     pub(crate) wall_clock: (UnixMs, Time),

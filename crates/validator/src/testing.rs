@@ -53,6 +53,7 @@ impl Bench {
             timing: Timing::new(test.chain.slot_time()),
             queue: Duration::ZERO,
             network_capacity: usize::MAX,
+            urgent_limit: 0,
             now: Time::ZERO,
             wall_clock: (0, Time::ZERO),
             rng: ChaCha8Rng::seed_from_u64(1),

@@ -291,9 +291,7 @@ fn the_backlog_of_stalls_in_a_row_does_not_expire() {
     assert_nothing_expires(stalls_in_a_row(35.0));
 }
 
-/// A known issue.
 #[test]
-#[should_panic(expected = "transfers expired")]
 fn the_backlog_of_longer_stalls_in_a_row_does_not_expire() {
     assert_nothing_expires(stalls_in_a_row(80.0));
 }

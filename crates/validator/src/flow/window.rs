@@ -28,9 +28,6 @@ const EPISODE_SLOTS: u32 = 3;
 /// The usual size is the mean of about so many blocks.
 const USUAL_BLOCKS: f64 = 16.0;
 
-/// A load under so many times the usual is modest. A fault loses datagrams at such a load as readily as a full line does.
-const MODEST: f64 = 2.5;
-
 /// What congestion looks like at one moment.
 #[derive(Debug, Clone, Copy)]
 pub(super) struct Congestion {
@@ -53,13 +50,9 @@ pub(super) struct CongestionWindow {
     /// so false alarms do not add up.
     usual: f64,
     counted: f64,
-    /// The largest of those blocks, fading as the mean does.
-    proven: f64,
     congested_at: Option<Time>,
     /// This episode has cut the capacity, and has yet to do harm.
     is_on_trial: bool,
-    /// Only losses at a modest load have cut the capacity.
-    is_doubtful: bool,
 }
 
 impl CongestionWindow {
@@ -73,23 +66,17 @@ impl CongestionWindow {
             slow_start: last_block.map_or(f64::INFINITY, |size| LEAST_CAPACITY.max(size.into())),
             usual: 0.0,
             counted: 0.0,
-            proven: LEAST_CAPACITY.max(last_block.unwrap_or(0).into()),
             congested_at: None,
             is_on_trial: false,
-            is_doubtful: false,
         }
     }
 
     pub(super) fn on_congestion(&mut self, now: Time, Congestion { offered, loss, is_harmful }: Congestion) {
         if !self.was_congested_within(now, self.slot * EPISODE_SLOTS) {
             // A leader who sends far more than we can take shows nothing that we did not know. Nor does a loss
-            // while next to nothing is sent, or a first one in the first steps of a slow start, which is likely the fault's.
-            let is_first = self.capacity.is_infinite();
-            let is_modest = offered < MODEST * self.usual.max(LEAST_CAPACITY);
-            self.is_on_trial = (LEAST_CAPACITY..1.5 * self.capacity).contains(&offered)
-                && !(is_first && is_modest && self.slow_start.is_finite());
+            // while next to nothing is sent.
+            self.is_on_trial = (LEAST_CAPACITY..1.5 * self.capacity).contains(&offered);
             if self.is_on_trial {
-                self.is_doubtful = is_modest && (is_first || self.is_doubtful);
                 self.capacity =
                     self.capacity.min((offered * (1.0 - loss)).max(self.usual).max(LEAST_CAPACITY));
                 self.growth = (self.growth / DAMPING[0]).max(GROWTH[0]);
@@ -109,25 +96,12 @@ impl CongestionWindow {
         self.slow_start = self.slow_start.min((self.slow_start / 2.0).min(self.usual).max(LEAST_CAPACITY));
     }
 
-    /// To be called instead if the chain stands because validators are away. No block's size is to blame, and the backlog has
-    /// only a few blocks to live. So blocks resume at what was carried, and a capacity that the same fault may have cut is
-    /// measured afresh.
-    pub(super) fn on_outage(&mut self) {
-        self.proven = self.proven.min(self.capacity);
-        (self.slow_start, self.brake) = (self.proven, f64::INFINITY);
-        if std::mem::take(&mut self.is_doubtful) {
-            (self.capacity, self.growth) = (f64::INFINITY, GROWTH[1]);
-        }
-    }
-
     /// A block of so many `transfers` is final, on a chain whose limit is `full`.
     pub(super) fn on_final(&mut self, now: Time, transfers: u32, full: f64) {
         // Anyone can make an empty block, and it says nothing of what the chain carries.
         if transfers > 0 && !self.was_congested_within(now, self.slot * EPISODE_SLOTS) {
             self.counted = (self.counted + 1.0).min(USUAL_BLOCKS);
             self.usual += (f64::from(transfers) - self.usual) / self.counted;
-            self.proven =
-                (self.proven * (1.0 - 1.0 / USUAL_BLOCKS)).max(transfers.into()).max(LEAST_CAPACITY);
         }
         if self.release_brake(now, full) {
             (self.brake, self.slow_start) = (f64::INFINITY, f64::INFINITY);

@@ -17,6 +17,7 @@ use tidewater_ledger::{Forwarded, Ledger};
 use self::courier::Courier;
 use self::outbox::{Outbox, WARMED_AT_ONCE};
 use crate::context::Context;
+use crate::flow::Urgency;
 use crate::message::TRANSFERS_PER_MESSAGE;
 use crate::peers::Peers;
 use crate::policy::forwarder::{MAX_AT_ONCE, RISE_BLOCKS};
@@ -30,6 +31,7 @@ pub(crate) struct Forwarder {
     validators: usize,
     /// Nothing has been final for long. A leader's queue then shows no lack of room, so it turns no client away.
     is_stalled: bool,
+    urgency: Urgency,
 }
 
 impl Forwarder {
@@ -39,6 +41,7 @@ impl Forwarder {
             courier: Courier::new(committee.size(), cx.full_block(), cx.timing, first_number),
             validators: committee.count(),
             is_stalled: false,
+            urgency: Urgency::default(),
         }
     }
 
@@ -97,7 +100,7 @@ impl Forwarder {
                 ledger.check_funds(payment, self.outbox.promised_by(&payment.sender))
             {
                 rejection.into()
-            } else if !self.outbox.has_room(cx.now, &payment.sender, self.held_back(), sizes) {
+            } else if !self.outbox.has_room(cx.now, &payment.sender, self.held_back(cx), sizes) {
                 Admission::Busy { retry_after: cx.timing.slot }
             } else {
                 self.outbox.insert(*id, *transfer, height);
@@ -109,8 +112,14 @@ impl Forwarder {
     }
 
     /// How many transfers wait here for want of room in blocks.
-    fn held_back(&self) -> usize {
-        if self.is_stalled { 0 } else { self.courier.unsent() }
+    fn held_back(&self, cx: &Context) -> usize {
+        let are_blocks_doubling = (1..cx.block_limit()).contains(&self.urgent_limit(cx));
+        if self.is_stalled || are_blocks_doubling { 0 } else { self.courier.unsent() }
+    }
+
+    /// What leaders let a block hold for the sake of a backlog like ours.
+    fn urgent_limit(&self, cx: &Context) -> usize {
+        if self.urgency.is_urgent() { cx.urgent_limit.min(cx.block_limit()) } else { 0 }
     }
 
     /// A block of `slot` holds these transfers.
@@ -161,6 +170,7 @@ impl Forwarder {
         let mut ids = self.courier.take_needless(|id| !self.outbox.is_waiting(id));
         ids.extend(self.courier.take(cx.now));
         let (transfers, leader) = (self.outbox.dispatch(cx.now, window, &ids), cx.leader(window));
+        transfers.iter().for_each(|(_, transfer)| self.urgency.note(view.ledger().tip().height, transfer));
         cx.effects.trace(Note::Forwarded, transfers.iter().map(|(id, _)| id));
         if leader == cx.me {
             let own = |(id, transfer)| Forwarded { forwarder: leader, id, transfer };
@@ -186,7 +196,9 @@ impl Forwarder {
             self.outbox.usual_per_block(),
             RISE_BLOCKS * cx.network_capacity.min(cx.full_block()) / self.validators,
         );
-        let credit = inflow.clamp(usual, usual + steepest_rise) + TRANSFERS_PER_MESSAGE;
+        // A backlog that is about to expire cannot wait to earn its credit.
+        let urgent = (RISE_BLOCKS * self.urgent_limit(cx) / self.validators).min(self.courier.unsent());
+        let credit = inflow.clamp(usual, usual + steepest_rise).max(urgent) + TRANSFERS_PER_MESSAGE;
         // Nothing is unanswered when we lead ourselves, so little credit would only cut a backlog into crumbs.
         let leader = cx.leader(window);
         let credit = if leader == cx.me { MAX_AT_ONCE } else { credit };
@@ -197,9 +209,6 @@ impl Forwarder {
     /// Sends again what was lost or left out. To be called on every tick.
     pub(crate) fn chase(&mut self, cx: &mut Context, view: View) {
         self.is_stalled = view.consensus.progress().since_final(cx.now) >= cx.timing.stall;
-        if self.is_stalled {
-            self.outbox.on_stall();
-        }
         self.aim(cx, view);
         let mut lost = self.courier.take_lost(cx.now);
         lost.retain(|id| !self.outbox.is_seen(id));

@@ -17,8 +17,8 @@ use tidewater_ledger::{Ledger, Promised, Rejection};
 
 use crate::Time;
 use crate::policy::forwarder::{
-    EQUAL_BLOCKS, LIGHT_SENDER, PENDING_BLOCKS, PILE, REVIEWED_AT_ONCE, RISING_BLOCKS, THROUGHPUT_BLOCKS,
-    USUAL_BLOCKS, WAITING_BLOCKS,
+    EQUAL_BLOCKS, LIGHT_SENDER, PENDING_BLOCKS, PILE, REVIEWED_AT_ONCE, THROUGHPUT_BLOCKS, USUAL_BLOCKS,
+    WAITING_BLOCKS,
 };
 
 /// So many transfers are looked up together. Their cache misses overlap, and what those bring stays in the nearest cache.
@@ -108,8 +108,6 @@ pub(super) struct Outbox {
     /// The same for the parts of this round so far.
     parts_judged_at: Height,
     finals_by_block: VecDeque<usize>,
-    /// How many more of the [`RISING_BLOCKS`] after a stall are to come.
-    rising_blocks: usize,
     congested_until: Time,
 }
 
@@ -122,7 +120,6 @@ impl Outbox {
             all_judged_at: 0,
             parts_judged_at: Height::MAX,
             finals_by_block: VecDeque::new(),
-            rising_blocks: 0,
             congested_until: Time::ZERO,
         }
     }
@@ -192,15 +189,9 @@ impl Outbox {
         self.pending.insert(id, Pending { transfer, stage: Stage::Waiting, sent: None, judged_at: height });
     }
 
-    /// How many of our transfers a block has lately held. The mean alone would lag far behind those that double after a stall.
+    /// How many of our transfers a block has lately held.
     pub(super) fn usual_per_block(&self) -> usize {
-        let mean = self.finals_by_block.iter().sum::<usize>() / THROUGHPUT_BLOCKS;
-        let latest = self.finals_by_block.front().filter(|_| self.rising_blocks > 0);
-        latest.map_or(mean, |&latest| latest.max(mean))
-    }
-
-    pub(super) fn on_stall(&mut self) {
-        self.rising_blocks = RISING_BLOCKS;
+        self.finals_by_block.iter().sum::<usize>() / THROUGHPUT_BLOCKS
     }
 
     /// The transfers among `ids` that still wait for a block, which are now being sent for `window`.
@@ -381,7 +372,6 @@ impl Outbox {
         let mut places = self.places_of(block.body().ids());
         self.finals_by_block.truncate(THROUGHPUT_BLOCKS - 1);
         self.finals_by_block.push_front(places.len());
-        self.rising_blocks = self.rising_blocks.saturating_sub(1);
         // From the end down, so that no removal moves one that is yet to go.
         places.sort_unstable_by_key(|&place| Reverse(place));
         places.dedup();

@@ -10,10 +10,10 @@ mod throughput;
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-use crate::flow::Shape;
+use crate::flow::{Shape, Urgency};
 use tidewater_chain::{
-    Block, BlockId, Committee, Delivery, Record, Recovered, Slot, TRANSFER_BYTES, Transfer, ValidatorId,
-    Window,
+    Block, BlockId, Committee, Delivery, Height, Record, Recovered, Slot, TRANSFER_BYTES, Transfer,
+    ValidatorId, Window,
 };
 use tidewater_ledger::Forwarded;
 use tidewater_rotor::{CodedSlice, Piece, Redundancy};
@@ -36,6 +36,9 @@ use crate::{Counter, Job, Message, Note, Time, Tuning};
 pub(crate) struct Leader {
     intake: Intake,
     throughput: Throughput,
+    urgency: Urgency,
+    /// The final height on the last tick.
+    height: Height,
     answers: Answers,
     builder: Option<Builder>,
     dealer: Dealer,
@@ -66,6 +69,8 @@ impl Leader {
                 seed,
             ),
             throughput: Throughput::default(),
+            urgency: Urgency::default(),
+            height: 0,
             answers: Answers::default(),
             builder: None,
             dealer: Dealer::new(cx.relays(committee)),
@@ -94,9 +99,15 @@ impl Leader {
         let is_ours = |&window: &Window| cx.leader(window) == cx.me && !view.consensus.is_given_up(window);
         let ours = near.into_iter().chain(promised).find(is_ours);
         self.intake.expect(ours);
+        self.height = view.ledger().tip().height;
         if ours.is_none() {
-            self.answers = Answers::default();
+            (self.answers, self.urgency) = Default::default();
         }
+    }
+
+    /// Whether most of what we have lately been sent is about to expire.
+    pub(crate) fn is_backlog_urgent(&self) -> bool {
+        self.urgency.is_urgent()
     }
 
     pub(crate) fn expects_transfers(&self) -> bool {
@@ -171,6 +182,7 @@ impl Leader {
 
     fn enqueue(&mut self, cx: &mut Context, transfers: Vec<Forwarded>) {
         cx.effects.trace(Note::Queued, transfers.iter().map(|it| &it.id));
+        transfers.iter().for_each(|it| self.urgency.note(self.height, &it.transfer));
         transfers.into_iter().for_each(|forwarded| self.intake.push(forwarded));
     }
 }
