@@ -297,6 +297,16 @@ fn the_backlog_of_longer_stalls_in_a_row_does_not_expire() {
 }
 
 #[test]
+fn transfers_that_are_about_to_expire_do_not_swamp_the_slower_half() {
+    let fault = Fault::Slow { validators: Who::Percent(50.0), us_per_transfer: 3_000 };
+    let faults = vec![Timed { at_s: 3.0, outside: false, fault }];
+    for forecast in as_written(Scenario { faults, rate: 1500.0, drain_seconds: 1.0, ..long_stall(0.0) }) {
+        let skipped = forecast.honest_leaders_skipped_in_a_row;
+        assert!(skipped < 2, "{skipped} leaders in a row were skipped");
+    }
+}
+
+#[test]
 fn empty_forwards_cost_a_leader_nothing() {
     let scenario = Scenario { validators: 7, seconds: 15.0, ..scenario("empty-forwards.toml") };
     let forecast = play(scenario, 1000, 2).unwrap();

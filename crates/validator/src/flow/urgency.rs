@@ -5,7 +5,7 @@
 
 use std::time::Duration;
 
-use tidewater_chain::{Height, SLOTS_PER_WINDOW, Transfer};
+use tidewater_chain::{Block, Height, SLOTS_PER_WINDOW, Transfer};
 
 use crate::Time;
 
@@ -37,6 +37,16 @@ impl Urgency {
     pub(crate) fn note(&mut self, height: Height, transfer: &Transfer) {
         let is_urgent = (height + 1..=height + URGENT_BLOCKS).contains(&transfer.payment.expires);
         self.lead = if is_urgent { (self.lead + 1).min(2 * MAJORITY) } else { self.lead.saturating_sub(1) };
+    }
+
+    /// Counts enough of a final block's transfers to turn the verdict.
+    pub(super) fn sample(&mut self, block: &Block) {
+        block
+            .body()
+            .transfers()
+            .iter()
+            .take(2 * MAJORITY)
+            .for_each(|it| self.note(block.header().height - 1, it));
     }
 
     pub(crate) fn is_urgent(&self) -> bool {

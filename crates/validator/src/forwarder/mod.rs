@@ -20,7 +20,7 @@ use crate::context::Context;
 use crate::flow::Urgency;
 use crate::message::TRANSFERS_PER_MESSAGE;
 use crate::peers::Peers;
-use crate::policy::forwarder::{MAX_AT_ONCE, RISE_BLOCKS};
+use crate::policy::forwarder::{MAX_AT_ONCE, RISE_BLOCKS, RISING_BLOCKS};
 use crate::view::View;
 use crate::{Admission, Counter, Message, Note, Recipients, Time};
 
@@ -32,6 +32,8 @@ pub(crate) struct Forwarder {
     /// Nothing has been final for long. A leader's queue then shows no lack of room, so it turns no client away.
     is_stalled: bool,
     urgency: Urgency,
+    /// How many more of the [`RISING_BLOCKS`] are to come.
+    rising_blocks: usize,
 }
 
 impl Forwarder {
@@ -42,6 +44,7 @@ impl Forwarder {
             validators: committee.count(),
             is_stalled: false,
             urgency: Urgency::default(),
+            rising_blocks: RISING_BLOCKS,
         }
     }
 
@@ -100,7 +103,7 @@ impl Forwarder {
                 ledger.check_funds(payment, self.outbox.promised_by(&payment.sender))
             {
                 rejection.into()
-            } else if !self.outbox.has_room(cx.now, &payment.sender, self.held_back(cx), sizes) {
+            } else if !self.outbox.has_room(cx.now, &payment.sender, self.held_back(), sizes) {
                 Admission::Busy { retry_after: cx.timing.slot }
             } else {
                 self.outbox.insert(*id, *transfer, height);
@@ -112,14 +115,13 @@ impl Forwarder {
     }
 
     /// How many transfers wait here for want of room in blocks.
-    fn held_back(&self, cx: &Context) -> usize {
-        let are_blocks_doubling = (1..cx.block_limit()).contains(&self.urgent_limit(cx));
-        if self.is_stalled || are_blocks_doubling { 0 } else { self.courier.unsent() }
+    fn held_back(&self) -> usize {
+        if self.is_stalled || self.is_backlog_urgent() { 0 } else { self.courier.unsent() }
     }
 
-    /// What leaders let a block hold for the sake of a backlog like ours.
-    fn urgent_limit(&self, cx: &Context) -> usize {
-        if self.urgency.is_urgent() { cx.urgent_limit.min(cx.block_limit()) } else { 0 }
+    /// Whether a stall or a restart has left us a backlog that is about to expire.
+    pub(crate) fn is_backlog_urgent(&self) -> bool {
+        self.rising_blocks > 0 && self.urgency.is_urgent()
     }
 
     /// A block of `slot` holds these transfers.
@@ -129,6 +131,7 @@ impl Forwarder {
 
     pub(crate) fn on_final(&mut self, block: &Block) {
         self.outbox.on_final(block);
+        self.rising_blocks = self.rising_blocks.saturating_sub(1);
     }
 
     pub(crate) fn on_leap(&mut self, cx: &mut Context, ledger: &Ledger) {
@@ -197,7 +200,8 @@ impl Forwarder {
             RISE_BLOCKS * cx.network_capacity.min(cx.full_block()) / self.validators,
         );
         // A backlog that is about to expire cannot wait to earn its credit.
-        let urgent = (RISE_BLOCKS * self.urgent_limit(cx) / self.validators).min(self.courier.unsent());
+        let urgent_limit = if self.is_backlog_urgent() { cx.urgent_limit.min(cx.block_limit()) } else { 0 };
+        let urgent = (RISE_BLOCKS * urgent_limit / self.validators).min(self.courier.unsent());
         let credit = inflow.clamp(usual, usual + steepest_rise).max(urgent) + TRANSFERS_PER_MESSAGE;
         // Nothing is unanswered when we lead ourselves, so little credit would only cut a backlog into crumbs.
         let leader = cx.leader(window);
@@ -209,6 +213,9 @@ impl Forwarder {
     /// Sends again what was lost or left out. To be called on every tick.
     pub(crate) fn chase(&mut self, cx: &mut Context, view: View) {
         self.is_stalled = view.consensus.progress().since_final(cx.now) >= cx.timing.stall;
+        if self.is_stalled {
+            self.rising_blocks = RISING_BLOCKS;
+        }
         self.aim(cx, view);
         let mut lost = self.courier.take_lost(cx.now);
         lost.retain(|id| !self.outbox.is_seen(id));
