@@ -301,7 +301,6 @@ The page that links to each says what it gained, and why it was not taken.
 - [`fewer-datagrams`](patches/fewer-datagrams.patch): variants that send fewer datagrams
 - [`fewer-timers-and-jobs`](patches/fewer-timers-and-jobs.patch): fewer timers and jobs for small slices
 - [`sorted-buckets`](patches/sorted-buckets.patch): sorting a signature sum's points by digit
-- [`refused-retries-take-turns`](patches/refused-retries-take-turns.patch): turns for the retries of refused transfers
 
 ## The bugs
 
@@ -387,7 +386,7 @@ The first 47 are numbered by their harm, worst first. Those that are still open 
 - [91. An anchor in another subvolume passed for one on another device](bugs/bug-91-subvolumes.md): the mounts are compared
 - [92. A follower that was refused cost a validator its anchor](bugs/bug-92-refused-follower.md): it reads the label first
 - [93. The blocks of a leader that has just come back can take two rounds](bugs/bug-93-two-rounds-after-a-pause.md): the far validators have skipped it ahead; mended by [the pre-vote](pre-vote.md)
-- [94. The lab's clients send a refused transfer again too late](bugs/bug-94-slow-resending.md): older ones go first; open
+- [94. The lab's clients send a refused transfer again too late](bugs/bug-94-slow-resending.md): older ones went first
 - [95. The checker took a break in a stream for a slow slot](bugs/bug-95-closed-stream.md): the status shows what the break hid
 - [96. A full disk left an empty key file](bugs/bug-96-empty-key-file.md): a key appears whole or not at all
 - [97. A follower gave old balances at a heal](bugs/bug-97-old-balance-at-a-heal.md): five fixes by hearsay, since replaced by a read barrier

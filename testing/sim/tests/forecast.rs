@@ -296,6 +296,15 @@ fn the_backlog_of_longer_stalls_in_a_row_does_not_expire() {
     assert_nothing_expires(stalls_in_a_row(80.0));
 }
 
+/// A known issue. The lines carry about 500 transfers a block.
+#[test]
+#[should_panic(expected = "transfers expired")]
+fn a_backlog_that_is_too_much_for_the_line_does_not_expire() {
+    let Forecast { unanswered, .. } = play(long_stall(20.0), 10, 2).unwrap();
+    assert!(unanswered <= 6_000, "far worse than is known: {unanswered}");
+    assert!(unanswered == 0, "{unanswered} transfers expired");
+}
+
 #[test]
 fn transfers_that_are_about_to_expire_do_not_swamp_the_slower_half() {
     let fault = Fault::Slow { validators: Who::Percent(50.0), us_per_transfer: 3_000 };

@@ -103,7 +103,7 @@ impl Forwarder {
                 ledger.check_funds(payment, self.outbox.promised_by(&payment.sender))
             {
                 rejection.into()
-            } else if !self.outbox.has_room(cx.now, &payment.sender, self.held_back(), sizes) {
+            } else if !self.outbox.has_room(cx.now, &payment.sender, self.held_back(cx), sizes) {
                 Admission::Busy { retry_after: cx.timing.slot }
             } else {
                 self.outbox.insert(*id, *transfer, height);
@@ -115,13 +115,18 @@ impl Forwarder {
     }
 
     /// How many transfers wait here for want of room in blocks.
-    fn held_back(&self) -> usize {
-        if self.is_stalled || self.is_backlog_urgent() { 0 } else { self.courier.unsent() }
+    fn held_back(&self, cx: &Context) -> usize {
+        if self.is_stalled || self.urgent_limit(cx) > 0 { 0 } else { self.courier.unsent() }
     }
 
     /// Whether a stall or a restart has left us a backlog that is about to expire.
     pub(crate) fn is_backlog_urgent(&self) -> bool {
         self.rising_blocks > 0 && self.urgency.is_urgent()
+    }
+
+    /// What a block may hold for the sake of our backlog.
+    fn urgent_limit(&self, cx: &Context) -> usize {
+        if self.is_backlog_urgent() { cx.urgent_limit.min(cx.block_limit()) } else { 0 }
     }
 
     /// A block of `slot` holds these transfers.
@@ -200,8 +205,7 @@ impl Forwarder {
             RISE_BLOCKS * cx.network_capacity.min(cx.full_block()) / self.validators,
         );
         // A backlog that is about to expire cannot wait to earn its credit.
-        let urgent_limit = if self.is_backlog_urgent() { cx.urgent_limit.min(cx.block_limit()) } else { 0 };
-        let urgent = (RISE_BLOCKS * urgent_limit / self.validators).min(self.courier.unsent());
+        let urgent = (RISE_BLOCKS * self.urgent_limit(cx) / self.validators).min(self.courier.unsent());
         let credit = inflow.clamp(usual, usual + steepest_rise).max(urgent) + TRANSFERS_PER_MESSAGE;
         // Nothing is unanswered when we lead ourselves, so little credit would only cut a backlog into crumbs.
         let leader = cx.leader(window);
