@@ -21,8 +21,8 @@ fn chain_with(room: u32) -> TestChain {
     chains.find(|it| it.chain.leader(1) == 1).unwrap()
 }
 
-/// Whether validator 0 votes for that leader's block. It must take the block once it is final, in either case.
-fn votes_for_a_sweep(room: u32) -> bool {
+/// Whether validator 0 votes for that leader's block, and how many accounts the block opens once it is final.
+fn sweep(room: u32) -> (bool, usize) {
     let test = chain_with(room);
     let (chain, sweep) =
         (&test.chain, [(0, 5000), (5000, 5001)].map(|(from, to)| test.transfer(from, to, 100, 0, 9)));
@@ -68,11 +68,19 @@ fn votes_for_a_sweep(room: u32) -> bool {
         tell(Message::Seal(Box::new(SealedHeader::new(block.id(), *block.header(), &test.signer(1)))));
     tell(Message::Certificate(Box::new(test.certificate(Claim::FastFinal(block.id()), &[0, 1]))));
     assert_eq!(validator.ledger().tip(), block.header());
-    has_voted
+    (has_voted, validator.ledger().account_count() - test.allocations.len())
 }
 
 #[test]
 fn a_block_that_sweeps_the_fee_account_past_the_cap_gets_no_vote_but_is_followed_if_final() {
-    assert!(votes_for_a_sweep(1));
-    assert!(!votes_for_a_sweep(0), "a Byzantine leader can pass the cap");
+    assert!(sweep(1).0);
+    assert!(!sweep(0).0, "a Byzantine leader can pass the cap");
+}
+
+/// Validators of 0.2.0 vote for it.
+#[test]
+#[should_panic(expected = "the cap is passed by 1")]
+fn a_sweep_that_others_certify_does_not_pass_the_cap() {
+    let (_, opened) = sweep(0);
+    assert!(opened == 0, "the cap is passed by {opened}");
 }

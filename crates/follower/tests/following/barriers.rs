@@ -44,11 +44,23 @@ async fn half_of_the_sources_cannot_lower_a_barrier_while_another_answers_or_onc
     stage
         .status_when("both count", |it| it.serving && it.sources.iter().all(|it| it.since_moved_ms.is_some()))
         .await;
-    // Only one, for each block that is first asked of the stale source takes such a slot.
-    stage.grow(1);
-    assert_eq!(first_answer(&stage, "").await, 4);
+    stage.grow(10);
+    assert_eq!(first_answer(&stage, "").await, 13);
     stage.world.sources_are_behind.store(true, SeqCst);
     assert_eq!(refusal(ask(&stage, "?wait_ms=3000").await), Some(Code::CatchingUp));
+}
+
+#[tokio::test]
+async fn a_source_that_lacks_a_run_of_blocks_does_not_cost_a_slot_for_each() {
+    let test = TestChain::new(&[1; 5]);
+    let mut genesis = test.chain.genesis().clone();
+    genesis.parameters.slot_ms = 60_000;
+    let mut stage = Stage::on(TestChain { chain: Chain::reopen(genesis).unwrap().into(), ..test }, 3);
+    stage.follow(&[Conduct::Stale(3), Conduct::Honest]).await;
+    stage.status_when("both are heard", |it| it.sources.iter().all(|it| it.height == Some(3))).await;
+    stage.grow(20);
+    let all_but_the_last = stage.status_when("it has them", |it| it.height >= 22);
+    tokio::time::timeout(Duration::from_secs(55), all_but_the_last).await.expect("it waits for a slot");
 }
 
 #[tokio::test]

@@ -47,14 +47,16 @@ async fn a_transfer_is_paid_once_and_reads_never_trail_its_receipt() {
             format!("/v1/transfers/{transfer_id}"),
             format!("/v1/blocks/{}", header.height),
             format!("/v1/slots/{}", header.slot),
+            format!("/v1/accounts/{}", transfer.payment.receiver),
         ];
-        let (paid, found, block, slot) = tokio::join!(
+        let (paid, found, block, slot, account) = tokio::join!(
             balance(&cluster, id, &transfer),
             cluster.get(id, &paths[0]),
             cluster.get(id, &paths[1]),
-            cluster.get(id, &paths[2])
+            cluster.get(id, &paths[2]),
+            cluster.get(id, &paths[3])
         );
-        assert_eq!(paid, 10 * (id as u64 + 1));
+        assert_eq!([paid, account.json::<Account>().balance], [10 * (id as u64 + 1); 2]);
         assert_eq!(receipt(&cluster, &found).block.header, header);
         assert_eq!(block.json::<FinalBlock>().transfers.unwrap()[first.index as usize], transfer);
         assert!(matches!(slot.json(), SlotStatus::Final { proof, .. } if proof.header == header));

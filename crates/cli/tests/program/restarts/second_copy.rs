@@ -32,12 +32,13 @@ fn a_key_that_starts_on_another_machine_just_after_a_kill_is_no_second_copy() {
 
 /// No rule can do better. Neither hears of the other, so each reads and hears just what it would alone. Here the key has all the stake.
 #[test]
-fn two_copies_of_a_key_that_cannot_hear_each_other_can_fork_the_chain() {
+#[should_panic(expected = "the copies have forked")]
+fn two_copies_of_a_key_that_cannot_hear_each_other_fork_nothing() {
     let mut chain = Chain::prepare(1);
     chain.copy_key(0);
     chain.init(0..2);
     chain.start(0..1);
     let noted = chain.note();
     chain.start(1..2);
-    assert!(!chain.holds(1, &noted));
+    assert!(chain.holds(1, &noted), "the copies have forked");
 }

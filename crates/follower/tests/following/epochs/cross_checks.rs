@@ -79,6 +79,20 @@ async fn look_up(client: &Client, transfer: &Transfer) -> Result<Option<Receipt>
     client.receipt(&transfer.id(&client.chain().id()), None).await
 }
 
+#[tokio::test(flavor = "multi_thread")]
+#[ignore = "timed, so run it on an idle machine"]
+async fn a_client_as_shipped_heeds_honest_nodes_that_answer_within_nine_slots() {
+    let (stage, fork, unpaid) = replayed();
+    let far = || stage.world.serve(Conduct::Remote(Duration::from_millis(1500)));
+    let nodes = vec![fork.world.serve(Conduct::Honest).await, far().await, far().await];
+    let client = |nodes| Client::new(stage.world.test.chain.clone(), nodes);
+    assert!(
+        matches!(look_up(&client(nodes[..1].to_vec()), &unpaid).await, Ok(Some(_))),
+        "the forgery is bad"
+    );
+    assert_eq!(look_up(&client(nodes), &unpaid).await, Ok(None));
+}
+
 #[tokio::test]
 async fn a_node_that_fails_for_a_moment_still_contradicts_a_forged_receipt() {
     let (stage, fork, unpaid) = replayed();
