@@ -70,8 +70,15 @@ impl Connection {
         self.0.chain().slot_time().as_secs_f64() * self.0.validity() as f64
     }
 
-    fn batch(&self, in_flight: u32) -> Batch {
-        Batch::new(self.0.clone(), in_flight)
+    fn batch(&self, in_flight: usize) -> Batch {
+        Batch {
+            open: tidewater_client::OpenBatch::new(self.0.clone(), in_flight),
+            chain_id: self.0.chain().id(),
+        }
+    }
+
+    fn room(&self, batches: usize, transfers: usize) -> usize {
+        self.0.room(batches, transfers)
     }
 
     fn receipt(&self, id: &str, expires: Option<Height>) -> PyResult<Call> {

@@ -20,7 +20,4 @@ mod _native {
     use crate::client::{Connection, Pages};
     #[pymodule_export]
     use crate::values::{Payment, Receipt, Transfer};
-
-    #[pymodule_export]
-    const BATCHES_IN_FLIGHT: usize = tidewater_client::BATCHES_IN_FLIGHT;
 }

@@ -4,7 +4,6 @@ from typing import Any, Generic, Self, TypeVar, final
 from .errors import Error
 
 __all__ = [
-    "BATCHES_IN_FLIGHT",
     "Batch",
     "Call",
     "Chain",
@@ -16,8 +15,6 @@ __all__ = [
     "SecretKey",
     "Transfer",
 ]
-
-BATCHES_IN_FLIGHT: int
 
 @final
 class Payment:
@@ -117,6 +114,7 @@ class Connection:
     def submit(self, transfer: Transfer) -> Call[Receipt]: ...
     def validity_seconds(self) -> float: ...
     def batch(self, in_flight: int) -> Batch: ...
+    def room(self, batches: int, transfers: int) -> int: ...
     def receipt(self, id: str, expires: int | None) -> Call[Receipt | None]: ...
     def balance(self, address: str) -> Call[tuple[int, int]]: ...
     def proven_balance(self, address: str) -> Call[tuple[int, int, str]]: ...

@@ -6,7 +6,7 @@ from collections.abc import AsyncGenerator, AsyncIterable, Iterable
 from typing import TypeVar
 
 from . import calls
-from ._native import BATCHES_IN_FLIGHT, Batch, Connection, Receipt, Transfer
+from ._native import Batch, Connection, Receipt, Transfer
 from .errors import Error
 
 T = TypeVar("T")
@@ -47,7 +47,8 @@ async def submit_many(
                 answer.add_done_callback(lambda _: changed.set())
                 sent[answer] = held
                 await asyncio.sleep(0)
-            while len(sent) - batch.is_open() >= BATCHES_IN_FLIGHT:
+            while not connection.room(len(sent) - batch.is_open(), sum(map(len, sent.values()))):
+                batch.close()
                 room.clear()
                 await room.wait()
         if batch:

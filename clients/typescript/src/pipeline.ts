@@ -1,4 +1,4 @@
-// Cuts a stream of transfers into batches. A signed transfer is running out of time, so none waits here.
+// Cuts a stream of transfers into batches. A signed transfer is running out of time, so none waits here for long.
 
 import type { Outcome } from "./batch.js";
 import { sleep, unlessAborted } from "./deadline.js";
@@ -10,6 +10,8 @@ const BATCH_TRANSFERS = 1_000;
 const BATCHES_IN_FLIGHT = 4;
 /** A source that signs slowly, and never yields, holds back what it has given for only so long. */
 const GATHERING_MS = 500;
+/** A batch waits so long for more, for each that is in flight. So a steady source does not use up the room on tiny ones. */
+const LINGER_MS = GATHERING_MS / (BATCHES_IN_FLIGHT - 1);
 
 /** Gives `settle` the transfers in batches, a few at once, and reads more only as there is room. */
 export async function* inBatches(
@@ -25,17 +27,22 @@ export async function* inBatches(
   let [next, isOver, failure] = [undefined as Promise<IteratorResult<Transfer>> | undefined, false, [] as unknown[]];
   let [onRoom, onBatch] = [() => {}, () => {}];
   const pull = () => (next ??= source.next().catch((error) => (failure.push(error), { done: true, value: undefined })));
-  /** Sends what the source has ready. */
+  /** Sends what the source gives before the batch must leave. */
   const sendReady = async (most: number) => {
-    const [batch, pause] = [[] as Transfer[], sleep(0).then(() => undefined)];
+    let timer: ReturnType<typeof setTimeout> | undefined;
+    const due = new Promise<undefined>(
+      (resolve) => (timer = setTimeout(resolve, LINGER_MS * running.length, undefined)),
+    );
+    const [batch, pause] = [[] as Transfer[], sleep(0)];
     const end = performance.now() + GATHERING_MS;
     let item: IteratorResult<Transfer> | undefined;
     do {
-      item = await Promise.race([pull(), pause]);
+      item = await Promise.race([pull(), due]);
       if (!item || item.done) break;
       batch.push(item.value);
       next = undefined;
-    } while (batch.length < most && performance.now() < end);
+    } while (batch.length < most && performance.now() < end && !signal.aborted);
+    clearTimeout(timer);
     const settled = settle(batch);
     // It is awaited in its turn.
     settled.catch(() => {});
@@ -69,7 +76,8 @@ export async function* inBatches(
       yield* outcomes;
     }
   } finally {
-    void source.return();
+    // The caller has left, and could not catch this.
+    source.return().catch(() => {});
   }
   // What the source gave before it failed has had its outcomes.
   if (failure.length) throw failure[0];

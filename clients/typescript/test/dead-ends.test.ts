@@ -4,6 +4,9 @@ import assert from "node:assert/strict";
 import { text } from "node:stream/consumers";
 import { test, type TestContext } from "node:test";
 import { setTimeout as sleep } from "node:timers/promises";
+import type { Outcome } from "../src/batch.js";
+import type { Transfer } from "../src/formats.js";
+import { inBatches } from "../src/pipeline.js";
 import { Client } from "../src/index.js";
 import { serve } from "./harness.js";
 import { balancer, chain, frozen, nodeAt, PAID_AT, receipt, transfer, type Node } from "./nodes.js";
@@ -72,6 +75,40 @@ test("what has been signed is sent while the caller is busy with an outcome", LI
     while (node.transfers < signed) await sleep(10, undefined, { signal: context.signal });
   }
   assert.equal(paid, 12);
+});
+
+test("a source that waits for each transfer does not get a request for each", LIMIT, async (context) => {
+  async function* source() {
+    for (let row = 0; row < 100; row++) yield await sleep(3, transfer);
+  }
+  let batches = 0;
+  const settle = (batch: Transfer[]) => (
+    batches++,
+    sleep(
+      1000,
+      batch.map((transfer) => ({ transfer, receipt }) as Outcome),
+    )
+  );
+  let paid = 0;
+  for await (const outcome of inBatches(source(), () => 4000, settle, context.signal)) paid += +!outcome.error;
+  assert.equal(paid, 100);
+  assert.ok(batches <= 25, `${batches} batches`);
+});
+
+test("a source that fails to close does not end the process", LIMIT, async (context) => {
+  let onClose = () => {};
+  const closed = new Promise<void>((resolve) => (onClose = resolve));
+  const rows: AsyncIterator<Transfer> = {
+    next: () => sleep(5, { done: false, value: transfer }),
+    return: () => (onClose(), Promise.reject(new Error("the database has gone"))),
+  };
+  const client = new Client(chain, [(await paying(context)).url]);
+  for await (const outcome of client.submitMany({ [Symbol.asyncIterator]: () => rows }, context.signal)) {
+    assert.equal(outcome.error, undefined);
+    break;
+  }
+  // The runner fails a test in which a rejection goes unhandled.
+  await closed.then(() => sleep(50));
 });
 
 test("a till goes on offering while no barrier passes", LIMIT, async (context) => {

@@ -1,4 +1,4 @@
-//! Cuts a stream of transfers into batches. A signed transfer is running out of time, so none waits here.
+//! Cuts a stream of transfers into batches. A signed transfer is running out of time, so none waits here for over three slots.
 
 use std::task::{Context, Poll, ready};
 use std::time::{Duration, Instant};
@@ -7,10 +7,13 @@ use futures_util::{Stream, StreamExt, stream};
 use tidewater_chain::{Receipt, Transfer};
 use tokio::task::JoinSet;
 
-use crate::{BATCH_TRANSFERS, BATCHES_IN_FLIGHT, Client, Error};
+use crate::{BATCH_TRANSFERS, BATCHES_IN_FLIGHT, Client, Error, OpenBatch};
 
 /// A source that signs slowly, and never yields, holds back what it has given for only so long.
 const GATHERING_TIME: Duration = Duration::from_millis(250);
+
+/// Small batches do not fill the room, but each takes a connection. So many have lingered for 34 slots in all.
+const MOST_BATCHES: usize = 3 * BATCHES_IN_FLIGHT;
 
 impl Client {
     /// [`Self::submit`] for any number of transfers, in bounded memory. Each comes back with its outcome, in no fixed order.
@@ -23,29 +26,48 @@ impl Client {
         // Batches are tasks, so that they go on while the caller is busy with an outcome.
         let (mut source, mut running) = (Box::pin(transfers.fuse()), JoinSet::new());
         let (mut is_mid_transfer, mut outcomes) = (false, Vec::new().into_iter().zip(Vec::new()));
+        let (mut open, mut in_flight) = (None::<OpenBatch>, 0);
         stream::poll_fn(move |context| {
             loop {
-                // What the source has begun to sign is sent even if the room has gone since.
-                while !source.is_done() && (running.len() < BATCHES_IN_FLIGHT || is_mid_transfer) {
-                    let room = if running.len() < BATCHES_IN_FLIGHT { self.batch_transfers() } else { 1 };
-                    let (client, batch) = (self.clone(), take_ready(&mut source, room, context));
-                    is_mid_transfer = batch.len() < room;
-                    if batch.is_empty() {
+                loop {
+                    let sent = running.len() - usize::from(open.as_ref().is_some_and(OpenBatch::is_open));
+                    // What the source has begun to sign is sent even if the room has gone since.
+                    let room = self.room(sent, in_flight).max(is_mid_transfer.into());
+                    if room == 0 || source.is_done() {
+                        open.take().inspect(OpenBatch::close);
                         break;
                     }
-                    running.spawn(async move { (client.submit_batch(&batch).await, batch) });
+                    let ready = take_ready(&mut source, room, context);
+                    (is_mid_transfer, in_flight) = (ready.len() < room, in_flight + ready.len());
+                    if ready.is_empty() && !source.is_done() {
+                        break;
+                    }
+                    let mut begun = Vec::new();
+                    for transfer in ready {
+                        while !open.as_ref().is_some_and(|batch| batch.add(transfer)) {
+                            begun.push(open.insert(OpenBatch::new(self.clone(), running.len())).submit());
+                        }
+                    }
+                    begun.into_iter().for_each(|batch| _ = running.spawn(batch));
                 }
                 if let Some(outcome) = outcomes.next() {
                     return Poll::Ready(Some(outcome));
                 }
-                let (results, batch) = match ready!(running.poll_join_next(context)) {
+                let (batch, results) = match ready!(running.poll_join_next(context)) {
                     Some(settled) => settled.expect("a batch is cancelled only with its stream"),
                     None if source.is_done() => return Poll::Ready(None),
                     None => return Poll::Pending,
                 };
+                in_flight -= batch.len();
                 outcomes = batch.into_iter().zip(results);
             }
         })
+    }
+
+    /// How many more transfers to read from a source, up to a batch, beside the `batches` that have left and all unsettled `transfers`.
+    pub fn room(&self, batches: usize, transfers: usize) -> usize {
+        let batch = if batches < MOST_BATCHES { self.batch_transfers() } else { 0 };
+        (batch * BATCHES_IN_FLIGHT).saturating_sub(transfers).min(batch)
     }
 
     /// [`BATCH_TRANSFERS`], or fewer if blocks are small: they carry [`BATCHES_IN_FLIGHT`] of these in a quarter of the life that

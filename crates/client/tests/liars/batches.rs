@@ -113,7 +113,6 @@ async fn a_paused_node_does_not_keep_a_declined_batch_until_it_expires() {
 }
 
 #[tokio::test]
-#[should_panic(expected = "the later ones wait")]
 async fn declined_transfers_at_a_till_do_not_take_all_the_room() {
     let declining = Conduct { refusal: Some(Code::InsufficientFunds), ..Conduct::default() };
     let (client, asked) = (client(&[declining]).await.at_till(), &AtomicUsize::new(0));
@@ -124,4 +123,19 @@ async fn declined_transfers_at_a_till_do_not_take_all_the_room() {
     };
     within(Duration::from_secs(2), client.submit_many(stream::iter(0..20).then(sign)).count()).await;
     assert_eq!(asked.load(Relaxed), 20, "the later ones wait");
+}
+
+/// No batch ever settles here, so none gives its room back.
+#[tokio::test]
+async fn a_source_that_waits_for_each_transfer_is_read_at_its_own_pace() {
+    let (client, asked) =
+        (client(&[Conduct { paused: true, ..Conduct::default() }]).await, &AtomicUsize::new(0));
+    let read = async |number| {
+        tokio::time::sleep(Duration::from_millis(20)).await;
+        asked.fetch_add(1, Relaxed);
+        CHAIN.transfer(9, 7, 1, number, 100)
+    };
+    within(Duration::from_secs(6), patient(client).submit_many(stream::iter(0..200).then(read)).count())
+        .await;
+    assert_eq!(asked.load(Relaxed), 200);
 }
