@@ -2,7 +2,8 @@
 
 import type { Outcome } from "./batch.js";
 import { sleep, unlessAborted } from "./deadline.js";
-import type { Transfer } from "./formats.js";
+import { attempt } from "./errors.js";
+import { Transfer } from "./formats.js";
 
 /** A browser sends all of a request before it reads, and the answers to so many wait in the sockets' buffers. */
 const BATCH_TRANSFERS = 1_000;
@@ -13,7 +14,18 @@ const GATHERING_MS = 500;
 /** A batch waits so long for more, for each that is in flight. So a steady source does not use up the room on tiny ones. */
 const LINGER_MS = GATHERING_MS / (BATCHES_IN_FLIGHT - 1);
 
-/** Gives `settle` the transfers in batches, a few at once, and reads more only as there is room. */
+/** A malformed one is refused later, in its turn. */
+const copyOf = (transfer: Transfer): Transfer => attempt(() => Transfer.read(transfer)) ?? transfer;
+
+function withOriginal(outcome: Outcome, transfer: Transfer): Outcome {
+  const isUnchanged = attempt(() => copyOf(transfer).signature === outcome.transfer.signature);
+  return isUnchanged ? { ...outcome, transfer } : outcome;
+}
+
+/**
+ * Gives `settle` the transfers in batches, a few at once, and reads more only as there is room.
+ * It gets copies, for a source may fill one object again. Each outcome has the source's own, unless that has changed.
+ */
 export async function* inBatches(
   transfers: Iterable<Transfer> | AsyncIterable<Transfer>,
   mostInFlight: () => number,
@@ -34,16 +46,18 @@ export async function* inBatches(
       (resolve) => (timer = setTimeout(resolve, LINGER_MS * running.length, undefined)),
     );
     const [batch, pause] = [[] as Transfer[], sleep(0)];
+    const copies: Transfer[] = [];
     const end = performance.now() + GATHERING_MS;
     let item: IteratorResult<Transfer> | undefined;
     do {
       item = await Promise.race([pull(), due]);
       if (!item || item.done) break;
       batch.push(item.value);
+      copies.push(copyOf(item.value));
       next = undefined;
     } while (batch.length < most && performance.now() < end && !signal.aborted);
     clearTimeout(timer);
-    const settled = settle(batch);
+    const settled = settle(copies).then((outcomes) => outcomes.map((it, place) => withOriginal(it, batch[place]!)));
     // It is awaited in its turn.
     settled.catch(() => {});
     running.push(settled);

@@ -6,10 +6,12 @@ import { test, type TestContext } from "node:test";
 import { setTimeout as sleep } from "node:timers/promises";
 import type { Outcome } from "../src/batch.js";
 import type { Transfer } from "../src/formats.js";
-import { inBatches } from "../src/pipeline.js";
 import { Client } from "../src/index.js";
+import { leaf } from "../src/merkle.js";
+import { inBatches } from "../src/pipeline.js";
 import { serve } from "./harness.js";
-import { balancer, chain, frozen, nodeAt, PAID_AT, receipt, transfer, type Node } from "./nodes.js";
+import { balancer, chain, frozen, nodeAt, PAID_AT, payer, receipt, transfer, type Node } from "./nodes.js";
+import { fastFinal } from "./secrets.js";
 
 const LIMIT = { timeout: 40_000 };
 const lines = (...events: object[]) => events.map((event) => `${JSON.stringify(event)}\n`).join("");
@@ -63,11 +65,33 @@ test("a batch leaves a node whose heartbeats stand still while the chain moves",
   assert.deepEqual((await outcomes.next()).value, { transfer, receipt });
 });
 
+/** A URL that pays every line of a batch, each in a block of its own. */
+async function payingAll(context: TestContext) {
+  const node = { transfers: 0, url: "" };
+  node.url = await serve(context, async (request, response) => {
+    const sent = (await text(request)).split("\n").slice(0, -1);
+    response.setHeader("content-type", "application/x-ndjson");
+    if (request.method === "GET") return response.end(lines({ height: 60 }));
+    for (const paid of sent.map((line): Transfer => JSON.parse(line))) {
+      const height = ++node.transfers;
+      const header = { ...receipt.block.header, slot: height, height, root: leaf(paid) };
+      const proof = { header, descendants: [], finality: fastFinal(chain, chain.blockId(header)) };
+      const id = chain.transferId(paid.payment);
+      response.write(lines({ type: "block", proof }, { type: "final", id, height, index: 0, path: [] }));
+    }
+    return response.end();
+  });
+  return node;
+}
+
+/** Equal transfers would share a line. */
+const numbered = (number: number) => chain.sign(payer, { ...transfer.payment, amount: String(number) });
+
 test("what has been signed is sent while the caller is busy with an outcome", LIMIT, async (context) => {
-  const node = await paying(context);
+  const node = await payingAll(context);
   let signed = 0;
   async function* source() {
-    while (signed < 12) yield await (signed++, sleep(20, transfer));
+    while (signed < 12) yield await sleep(20, numbered(++signed));
   }
   let paid = 0;
   for await (const outcome of new Client(chain, [node.url]).submitMany(source(), context.signal)) {
@@ -75,6 +99,38 @@ test("what has been signed is sent while the caller is busy with an outcome", LI
     while (node.transfers < signed) await sleep(10, undefined, { signal: context.signal });
   }
   assert.equal(paid, 12);
+});
+
+test("a transfer that its source has begun is sent though the room has gone since", LIMIT, async (context) => {
+  const node = await payingAll(context);
+  let signed = 0;
+  const untilSent = async (count: () => number) => {
+    while (node.transfers < count()) await sleep(10, undefined, { signal: context.signal });
+  };
+  // Each has a batch of its own, so the room runs out.
+  async function* source() {
+    while (signed < 7) yield await (signed++, untilSent(() => signed - 1).then(() => numbered(signed)));
+  }
+  for await (const outcome of new Client(chain, [node.url]).submitMany(source(), context.signal)) {
+    assert.equal(outcome.error, undefined);
+    await untilSent(() => signed);
+  }
+  assert.equal(node.transfers, 7);
+});
+
+test("a source that fills one object again gets each transfer's own receipt", LIMIT, async (context) => {
+  const [row, amounts] = [numbered(9), [] as unknown[]];
+  function* source() {
+    for (const number of [1, 2, 3]) yield Object.assign(row, numbered(number));
+  }
+  for await (const it of new Client(chain, [(await payingAll(context)).url]).submitMany(source(), context.signal)) {
+    amounts.push([it.transfer.payment.amount, it.receipt?.transfer.payment.amount, it.transfer === row]);
+  }
+  assert.deepEqual(amounts, [
+    ["1", "1", false],
+    ["2", "2", false],
+    ["3", "3", true],
+  ]);
 });
 
 test("a source that waits for each transfer does not get a request for each", LIMIT, async (context) => {
