@@ -16,7 +16,11 @@
 | Connections that read nothing | Its first addresses |
 | The proxy's timeout | Has an upper bound |
 | The simulator's excuse for lost blocks | Only once a volume is truly lost, though it then excuses all |
+| A barrier beside a stale source | Ten blocks again, since the fix of [386](bug-386-stale-source-costs-slots.md) |
+| A plain balance just after a receipt | Asked again, beside the one with no barrier |
+| Two copies of a key that cannot hear each other | An expected failure again |
+| The defence against retired keys | One timed test has the client as shipped, with honest nodes 1.5 s away |
 
-**Still looser.** The API's fuzzing retries after a 503. Two flood scenarios run longer than they did. The raised block limit is tried only in memory. Some tests of liars give the client more patience than it ships with. Several simulated overloads play fewer seeds, and most scenarios play only protocol 1.
+**Still looser.** The API's fuzzing retries after a 503. Two flood scenarios run longer than they did. The raised block limit is tried only in memory. Several simulated overloads play fewer seeds, and most scenarios play only protocol 1.
 
 **The cost.** The timed tests add about a minute, and need an idle machine.

@@ -19,3 +19,4 @@ That would have taken protocol 3. It would have protected no chain until that ch
 Under a cap, the fee account's transfers now wait for the window's second block, which costs them a slot. `under_a_cap_the_fee_account_pays_only_in_…` tests that.
 
 **What remains.** While validators of 0.2.0 and liars have a fifth of the stake together, such a block can pass. While they have less, a leader of 0.2.0 that includes the transfer loses the rest of its window, until the transfer expires.
+`a_sweep_that_others_certify_does_not_pass_the_cap` is expected to fail.

@@ -6,7 +6,9 @@
 
 **The fix.** Only a node that has begun to answer counts as holding a batch. Nothing is signed without room, since [287](bug-287-expired-in-our-queues.md).
 
-**What else was tried or weighed.** Declined batches still keep their places until a silent node is given up, or at a till until they expire. `declined_transfers_at_a_till_…` is expected to fail. To count only transfers would leave the connections unbounded, and to merge what is left of batches was not built.
+**Small batches.** A declined batch keeps its place until a silent node is given up, or at a till until it expires. Since [385](bug-385-slow-source-expires.md), Rust and Python count room in transfers, and their 24 batches last a slow source 14 s. `declined_transfers_at_a_till_…` was expected to fail, and now passes.
+
+**What is left.** Full batches that each have a declined transfer still take all the room, and in TypeScript any four do. To merge what is left of batches was not built. `full_batches_with_declined_transfers_…` is expected to fail.
 
 **The test.** `a_paused_node_does_not_keep_a_declined_batch_…` failed before.
 

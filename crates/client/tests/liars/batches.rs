@@ -139,3 +139,16 @@ async fn a_source_that_waits_for_each_transfer_is_read_at_its_own_pace() {
         .await;
     assert_eq!(asked.load(Relaxed), 200);
 }
+
+#[tokio::test]
+#[should_panic(expected = "the later ones wait")]
+async fn full_batches_with_declined_transfers_do_not_take_all_the_room() {
+    let declining = Conduct { refusal: Some(Code::InsufficientFunds), ..Conduct::default() };
+    let (client, asked) = (client(&[declining]).await.at_till(), AtomicUsize::new(0));
+    let room = client.batch_transfers() * tidewater_client::BATCHES_IN_FLIGHT;
+    let declined = stream::repeat(CHAIN.transfer(9, 7, 1, 0, 100)).take(room + 1);
+    let source = declined.inspect(|_| _ = asked.fetch_add(1, Relaxed));
+    within(Duration::from_secs(2), client.submit_many(source).count()).await;
+    assert!(asked.load(Relaxed) >= room, "the room is not used");
+    assert!(asked.load(Relaxed) > room, "the later ones wait");
+}
