@@ -1,7 +1,7 @@
 //! A batch that leaves on time even if Python's thread is blocked, as in a source that never awaits.
 
 use pyo3::prelude::*;
-use tidewater_chain::ChainId;
+use tidewater_chain::Hash;
 use tidewater_client::OpenBatch;
 
 use crate::calls::Call;
@@ -11,7 +11,7 @@ use crate::values::{Receipt, Transfer};
 #[pyclass(module = "tidewater._native", frozen)]
 pub(crate) struct Batch {
     pub(crate) open: OpenBatch,
-    pub(crate) chain_id: ChainId,
+    pub(crate) chain_id: Hash,
 }
 
 #[derive(IntoPyObject)]

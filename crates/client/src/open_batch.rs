@@ -1,7 +1,5 @@
 //! A batch that is still being filled. It leaves on time even if whoever fills it is blocked.
 
-use std::time::Duration;
-
 use tidewater_chain::{Receipt, Transfer};
 use tokio::sync::watch;
 use tokio::time::{Instant, timeout_at};
