@@ -181,7 +181,11 @@ impl Epochs {
             let _turn = timeout(Timing::of(&self.chain).patience, turns.lock()).await;
             if !is_needless() {
                 // Boxed, for it is rare, and would else be part of every request's future.
-                Box::pin(self.download(node, from_first)).await?;
+                match Box::pin(self.download(node, from_first)).await {
+                    // A node that has lost its disk gives the epochs that it has, and cannot say that they are all.
+                    Err(fault) if fault.code() == Some(tidewater_api::Code::CatchingUp) && is_needless() => {}
+                    outcome => outcome?,
+                }
             }
         }
         self.rival().map_or(Ok(()), |rival| Err(Fault::Rival(rival.change.epoch)))

@@ -5,6 +5,7 @@ use std::sync::Arc;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use tidewater_chain::{Height, SnapshotCertificate, Verifier};
+use tidewater_ledger::Ledger;
 
 use crate::{Certified, Image, restore};
 
@@ -16,15 +17,25 @@ impl Certified {
     }
 
     /// Reads that back, if it is whole, of this chain, and not above the height `tip`.
-    pub fn load(mut file: impl Read, verifier: &dyn Verifier, tip: Height, seed: u64) -> Option<Self> {
-        let (chain, certificate) =
-            (verifier.chain(), SnapshotCertificate::deserialize_reader(&mut file).ok()?);
+    pub fn load(file: impl Read, verifier: &dyn Verifier, tip: Height, seed: u64) -> Option<Self> {
+        let (state, certificate) =
+            Self::load_ledger(file, verifier, tip, seed).map(|(ledger, it)| (ledger.snapshot(), it))?;
+        let image = Arc::new(Image::new(state).on(verifier.chain()));
+        (image.manifest() == certificate.manifest).then_some(Self { image, certificate })
+    }
+
+    /// The same, as a ledger to go on from.
+    pub fn load_ledger(
+        mut file: impl Read,
+        verifier: &dyn Verifier,
+        tip: Height,
+        seed: u64,
+    ) -> Option<(Ledger, SnapshotCertificate)> {
+        let certificate = SnapshotCertificate::deserialize_reader(&mut file).ok()?;
         (certificate.height() <= tip && certificate.verify(verifier).is_ok()).then_some(())?;
         let pages = (0..certificate.manifest.pages).map(|_| Vec::deserialize_reader(&mut file).ok());
-        let state =
-            restore(chain, &certificate.manifest, pages.collect::<Option<_>>()?, seed).ok()?.snapshot();
-        let image = Arc::new(Image::new(state).on(chain));
-        (image.manifest() == certificate.manifest).then_some(Self { image, certificate })
+        let ledger = restore(verifier.chain(), &certificate.manifest, pages.collect::<Option<_>>()?, seed);
+        Some((ledger.ok()?, certificate))
     }
 }
 

@@ -63,15 +63,18 @@ impl Archive {
         let (free, tip) = (self.measure_free_bytes()?, self.height());
         let (start, end) = (self.position(first)?, self.position(tip)?);
         let yesterday = tip.saturating_sub(DAY.div_duration_f64(slot_time) as Height).max(self.first());
-        let room = Room {
+        Some(Room {
             free,
             returning: self.reader.frames.segments.bytes_before(start),
             held: end.saturating_sub(start),
             daily: end.saturating_sub(self.position(yesterday)?),
-        };
+        })
+    }
+
+    /// Has checkpoints come early while this is the `room`, if the disk is nearly full and they would free a file.
+    pub fn note_room(&self, room: Room) {
         let has_file = room.returning >= self.reader.frames.segments.segment_bytes;
-        *self.awaits_room.lock() = has_file && free < room.last_reserve();
-        Some(room)
+        *self.awaits_room.lock() = has_file && room.free < room.last_reserve();
     }
 
     /// About how much of the log the blocks from `first` on take.

@@ -1,4 +1,5 @@
-//! The file that holds a certified snapshot, for peers. No start reads it, so it may be lost, damaged or of any age.
+//! The file that holds a certified snapshot, for peers, and for a start without checkpoints. No start needs it, so
+//! it may be lost, damaged or of any age.
 
 use std::fs::File;
 use std::io::{BufReader, Read};

@@ -297,3 +297,22 @@ async fn a_follower_does_not_serve_on_a_source_that_never_learns_that_it_is_behi
     stage.follow(&[Conduct::Unaware(3)]).await;
     assert!(!serves_at(&stage, 3).await, "it serves an old chain");
 }
+
+#[tokio::test]
+async fn it_does_not_say_that_it_serves_while_it_trails_a_block_that_it_has_passed_on() {
+    static SPOILT: std::sync::atomic::AtomicU64 = std::sync::atomic::AtomicU64::new(5);
+    let mut stage = Stage::new(4);
+    let spoiling = Conduct::Altering(|_, block| {
+        drop(block.transfers.take_if(|_| block.proof.header.height == SPOILT.load(SeqCst)))
+    });
+    stage.follow(&[spoiling]).await;
+    stage.caught_up().await;
+    stage.grow(40);
+    eventually("it passes the block on", async || stage.endpoint().block(44, true).await.ok()).await;
+    SPOILT.store(40, SeqCst);
+    stage.status_when("it is near the tip", |it| it.height == 39).await;
+    let status = stage.endpoint().status().await.unwrap();
+    assert!(!status.serving && !status.healthy);
+    SPOILT.store(0, SeqCst);
+    stage.caught_up().await;
+}

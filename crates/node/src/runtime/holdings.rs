@@ -121,6 +121,7 @@ impl Disk for Holdings<'_> {
             let Handle { archive, chain, retention, .. } = self.node;
             let of_log = archive.room(first, chain.slot_time());
             self.room = of_log.map(|it| Room { held: it.held + self.samples.bytes(), ..it });
+            self.room.into_iter().for_each(|room| archive.note_room(room));
             self.retained_bytes = archive.bytes_from(archive.height().saturating_sub(retention.blocks));
             self.measured = Some((first, Instant::now()));
         }

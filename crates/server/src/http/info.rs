@@ -4,7 +4,7 @@ use axum::Json;
 use axum::extract::State;
 use axum::http::header::CONTENT_TYPE;
 use axum::response::{IntoResponse, Response};
-use tidewater_api::{Health, Status};
+use tidewater_api::{Code, Health, Status};
 use tidewater_chain::Genesis;
 
 use super::Shared;
@@ -17,14 +17,21 @@ use super::failure::Reply;
 #[utoipa::path(get, path = "/health", tag = "validator",
     responses((status = 200, description = "Healthy", body = Health)))]
 pub(super) async fn health(State(api): Shared) -> Reply<Json<Health>> {
-    Ok(Json(api.node.backend.health().await?))
+    let health = api.node.backend.health().await?;
+    if api.node.trails_an_answer() {
+        return Err(Code::CatchingUp.into());
+    }
+    Ok(Json(health))
 }
 
 /// How the validator is doing.
 #[utoipa::path(get, path = "/v1/status", tag = "validator",
     responses((status = 200, description = "The status", body = Status)))]
 pub(super) async fn status(State(api): Shared) -> Reply<Json<Status>> {
-    let status = api.node.backend.status().await?;
+    let mut status = api.node.backend.status().await?;
+    if api.node.trails_an_answer() {
+        (status.serving, status.healthy) = (false, false);
+    }
     Ok(Json(Status { busiest_senders: api.node.busiest_senders(), ..status }))
 }
 

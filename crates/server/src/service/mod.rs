@@ -94,11 +94,12 @@ impl Service {
 
     /// To be asked before reading what a later block could overturn.
     pub(crate) fn check_serving(&self) -> Result<(), Code> {
-        if self.progress.is_serving() && self.height() >= self.passed_on.load(SeqCst) {
-            Ok(())
-        } else {
-            Err(Code::CatchingUp)
-        }
+        if self.progress.is_serving() && !self.trails_an_answer() { Ok(()) } else { Err(Code::CatchingUp) }
+    }
+
+    /// Whether it has passed on a block that it has yet to reach. The backend does not know that.
+    pub(crate) fn trails_an_answer(&self) -> bool {
+        self.height() < self.passed_on.load(SeqCst)
     }
 
     pub(crate) fn is_retired(&self) -> bool {

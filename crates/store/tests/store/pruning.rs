@@ -3,7 +3,7 @@
 use std::fs;
 
 use tidewater_chain::{Height, Record, Recovered};
-use tidewater_store::{Error, Opened};
+use tidewater_store::{Error, Opened, Room};
 
 use crate::world::{World, append, eventually, flip, locate};
 
@@ -353,4 +353,23 @@ fn a_revoked_log_stays_revoked_without_its_checkpoints() {
     drop(store);
     world.files_in("checkpoints").iter().try_for_each(fs::remove_file).unwrap();
     assert_eq!(world.open().recovered.fence, None);
+}
+
+#[test]
+fn a_disk_that_is_nearly_full_gets_the_room_of_dropped_blocks_back_within_a_few_replay_windows() {
+    let mut world = with_small_files(1300);
+    world.limits.checkpoint_transfers = 1 << 30;
+    let (mut store, window) = (world.open(), world.test.chain.replay_window());
+    world.advance(&mut store, 2 * window);
+    store.log.drop_below(window).unwrap();
+    let room = Room { free: 1 << 40, returning: 1 << 20, held: 1 << 20, daily: 0 };
+    store.archive.note_room(room);
+    assert!(!store.log.wants_checkpoint());
+    store.archive.note_room(Room { free: 1, ..room });
+    for windows in 2..5 {
+        world.advance(&mut store, windows * window);
+        eventually(|| store.log.wants_checkpoint());
+        store.log.checkpoint(store.ledger.snapshot());
+    }
+    eventually(|| !world.segment().exists());
 }
