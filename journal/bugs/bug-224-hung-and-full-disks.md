@@ -22,7 +22,7 @@ The same tester found it. Three real validators with 13 MB free and 20 MB of sha
 **Cause.** Once a change is known, a block can go only after its new shares are made. Those were copied newest first, with no look at the room, while dropping goes oldest first.
 
 **The fix.** [The volumes that anyone waits to drop go first](../../crates/archive/src/rationing.rs). Under the last reserve of 4 GiB only they are made, and under five eighths of it none.
-A nearly full disk writes a checkpoint in each replay window while that frees a file, and takes no transfers with under a quarter of that reserve while room is on its way back.
+A nearly full disk also [gets the room of dropped blocks back sooner](bug-380-room-comes-back-late.md).
 The three now run on, cross the boundary and drop 64 blocks. Their logs were smaller than one file, so they got no room back, and ended the hand-over when they were given more.
 
 **Tests.** Those of [full_disks.rs](../../crates/archive/tests/archive/full_disks.rs). The former expected failure had no free space in its world, and allowed 49 new shares. It now has a nearly full disk, and allows 4.

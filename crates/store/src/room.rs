@@ -74,7 +74,7 @@ impl Archive {
     /// Has checkpoints come early while this is the `room`, if the disk is nearly full and they would free a file.
     pub fn note_room(&self, room: Room) {
         let has_file = room.returning >= self.reader.frames.segments.segment_bytes;
-        *self.awaits_room.lock() = has_file && room.free < room.last_reserve();
+        *self.awaits_room.lock() = has_file && room.free < LEAST_RESERVE_BYTES.max(room.returning);
     }
 
     /// About how much of the log the blocks from `first` on take.

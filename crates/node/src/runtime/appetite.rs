@@ -2,13 +2,16 @@
 //!
 //! A write cannot be dropped, but a message can. What it has passed over, it fetches afterwards, as after a partition.
 
-use tidewater_store::Room;
+use tidewater_store::{Limits, Room};
 use tidewater_validator::Message;
 
 /// Most of a minute of full blocks.
 const MAX_BACKLOG_BYTES: usize = 1 << 30;
 /// What votes and certificates may add to that.
 const VOTES_BACKLOG_BYTES: usize = 64 << 20;
+
+/// With less free than this, and more on its way back, it waits for that.
+const WAITING_BYTES: u64 = 1 << 30;
 
 /// Each refuses what those before it do.
 #[derive(Debug, Clone, Copy, Default, PartialEq, Eq, PartialOrd, Ord)]
@@ -26,7 +29,9 @@ impl Appetite {
     /// `backlog` is the bytes that wait to be written. Dropping `is_held_up` while no old block can go.
     pub(super) fn of(backlog: usize, room: Option<Room>, is_held_up: bool) -> Self {
         // Room comes back only after more blocks, and full ones would not fit.
-        let must_wait = room.is_some_and(|it| it.free < (it.last_reserve() / 4).min(it.returning));
+        let must_wait = room.is_some_and(|it| {
+            it.returning >= Limits::default().segment_bytes && it.free < it.returning.min(WAITING_BYTES)
+        });
         let is_under =
             |part| is_held_up && room.is_some_and(|it| it.free + it.returning < it.last_reserve() / part);
         if backlog >= MAX_BACKLOG_BYTES + VOTES_BACKLOG_BYTES {
@@ -95,6 +100,21 @@ mod tests {
             assert!(disk.backlog_bytes() <= 1088 << 20);
         }
         assert_eq!(stages, [[true; 3], [false, false, true], [false; 3]]);
+    }
+
+    #[test]
+    fn a_small_disk_waits_for_its_dropped_blocks_only_if_a_file_of_them_can_go() {
+        let with = |free: u64, returning: u64| {
+            Appetite::of(
+                0,
+                Some(Room { free: free << 20, returning: returning << 20, held: 40 << 20, daily: 0 }),
+                false,
+            )
+        };
+        assert_eq!(
+            [with(200, 400), with(500, 400), with(100, 200)],
+            [Appetite::NoTransfers, Appetite::All, Appetite::All]
+        );
     }
 
     #[test]

@@ -365,7 +365,7 @@ fn a_disk_that_is_nearly_full_gets_the_room_of_dropped_blocks_back_within_a_few_
     let room = Room { free: 1 << 40, returning: 1 << 20, held: 1 << 20, daily: 0 };
     store.archive.note_room(room);
     assert!(!store.log.wants_checkpoint());
-    store.archive.note_room(Room { free: 1, ..room });
+    store.archive.note_room(Room { free: 500 << 20, ..room });
     for windows in 2..5 {
         world.advance(&mut store, windows * window);
         eventually(|| store.log.wants_checkpoint());
