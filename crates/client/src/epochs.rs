@@ -181,11 +181,7 @@ impl Epochs {
             let _turn = timeout(Timing::of(&self.chain).patience, turns.lock()).await;
             if !is_needless() {
                 // Boxed, for it is rare, and would else be part of every request's future.
-                match Box::pin(self.download(node, from_first)).await {
-                    // A node that has lost its disk gives the epochs that it has, and cannot say that they are all.
-                    Err(fault) if fault.code() == Some(tidewater_api::Code::CatchingUp) && is_needless() => {}
-                    outcome => outcome?,
-                }
+                Box::pin(self.download(node, from_first)).await?;
             }
         }
         self.rival().map_or(Ok(()), |rival| Err(Fault::Rival(rival.change.epoch)))
