@@ -49,10 +49,15 @@ The question after a gap holds back timeouts, leading and answers, but not the v
 A folder that only 0.2.0 has run on names no machine, so it needs no `--left`. It has the very bytes that it would have after a reboot.
 
 **A restore in place that deletes.** `rsync --inplace --delete` of the anchor's folder took the tally back too, and an old log resumed. But no such tool can rename a folder back: it deletes the new name, and makes another folder with the old one.
-So the name now holds a checksum of its own folder's time of birth, which a rename and `chown` keep. A tally that is a copy, with no true one beside it, belies the anchor. That also closes a `cp` over an anchor that had since gone on to another log.
+So the name now holds a checksum of its own folder's time of birth, which a rename and `chown` keep. A tally that is a copy, with no true one beside it, belies the anchor.
 
 A backup may have no tally, for that is hidden and empty. Then the anchor's times decide after all: each write sets both to the same instant, and a restore sets only one. So an anchor of 0.2.0 that is given to another user just before the upgrade needs a fence or `confirm`.
 `an_anchor_that_is_restored_in_place_vouches_for_nothing_…` fails without the fix. A restore that has no tally, deletes the true one, and keeps no times still passes, for it leaves just what a run of 0.2.0 does.
+
+A model that tested this still forked the chain in two ways. One put back only the anchor of a log that had since been lost. So a log that the anchor leaves, or goes back in, now keeps a name beyond any end, which costs an empty folder for each lost disk.
+The other restored beside a tally that a run of 0.2.0 had left behind. So the times now decide unless the tally is level with the anchor. `an_anchor_that_is_put_back_to_a_log_…` and `an_anchor_whose_times_or_mode_were_set_…` cover the two.
+It also showed the cost above, with the `chown` that the package prints. We keep that wait rather than the fork, and the package and the guide now give the order of steps that avoids it.
+A tally also belies a sound anchor if 0.2.0 has since run on an older backup, for that looks just like a restore. So the way back to 0.2.0 now removes the tally.
 
 **Looked at again, and not done.**
 

@@ -170,7 +170,7 @@ impl AnchorLock {
             (held.mark, held.had_vote) = (None, false);
         }
         if let Some(mark) = held.mark.as_mut().filter(|_| says.is_some_and(|it| tally.belies(it, &file))) {
-            tracing::warn!(path = %place.path.display(), "an old copy was written over the anchor, so it vouches for nothing");
+            tracing::warn!(path = %place.path.display(), "an old copy was written over the anchor, or its owner or mode was set since release 0.2.0 wrote it, so it vouches for nothing");
             (mark.is_left_behind, mark.has_voted) = (true, true);
         }
         Ok(Self { place, seeds, reads, held: Mutex::new(Ok(held)), tally: Mutex::new(tally), folder })

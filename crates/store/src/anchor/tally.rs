@@ -30,7 +30,11 @@ impl Count {
     }
 
     fn leads_to(self, later: Self) -> bool {
-        (self.file, self.folder) == (later.file, later.folder) && self.end <= later.end
+        self.is_of_same_log(later) && self.end <= later.end
+    }
+
+    fn is_of_same_log(self, other: Self) -> bool {
+        (self.file, self.folder) == (other.file, other.folder)
     }
 }
 
@@ -51,7 +55,7 @@ impl Name {
     }
 }
 
-/// It may be behind its anchor, or missing, but is never ahead.
+/// It may be behind its anchor, or missing, but is never ahead. A log that the anchor has left, or gone back in, keeps a name beyond any end.
 pub(super) struct Tally {
     dir: PathBuf,
     prefix: String,
@@ -75,38 +79,42 @@ impl Tally {
         Ok(it)
     }
 
-    /// Whether the very `file` has been put back to what it `says`.
+    /// Whether the very `file` may have been put back to what it `says`.
     pub(super) fn belies(&self, says: Count, file: &Metadata) -> bool {
-        let is_of_log = |it: &&Name| (it.count.file, it.count.folder) == (says.file, says.folder);
-        match self.names.iter().filter(is_of_log).map(|it| it.count.end).max() {
-            Some(end) => end > says.end,
+        let is_doubtful = self.names.iter().any(|it| says.leads_to(it.count))
+            || self.copies.iter().any(|it| it.count.is_of_same_log(says))
             // Release 0.2.0 keeps no tally. But each write gives the file the same two times, and a restore can set only one.
-            None => {
-                self.copies.iter().any(|it| is_of_log(&it))
-                    || (file.mtime(), file.mtime_nsec()) != (file.ctime(), file.ctime_nsec())
-            }
-        }
+            || (file.mtime(), file.mtime_nsec()) != (file.ctime(), file.ctime_nsec());
+        is_doubtful && self.names.iter().all(|it| it.count != says)
     }
 
     /// Whether another key has written what the anchor `says`.
     pub(super) fn is_of_another_key(&self, says: Count) -> bool {
-        matches!(self.names[..], [it] if it.key != self.key && it.count.leads_to(says))
+        self.names.iter().any(|it| it.key != self.key && it.count.leads_to(says))
     }
 
     /// To be called before the anchor says `next`.
     pub(super) fn make_way(&mut self, next: Count) -> Result<()> {
-        for path in self.names.iter().filter(|it| !it.count.leads_to(next)).map(|&it| self.path(it)) {
-            if_present(fs::remove_dir(&path)).context("remove", &path)?;
+        for name in std::mem::take(&mut self.names) {
+            let (path, left) = (self.path(name), Count { end: Position::MAX, ..name.count });
+            let kept = if name.count.file != next.file {
+                if_present(fs::remove_dir(&path)).map(|_| None).context("remove", &path)?
+            } else if name.count.leads_to(next) || name.count == left {
+                Some(name)
+            } else {
+                if_present(self.rename(&path, left, name.birth)).context("rename", &path)?
+            };
+            self.names.extend(kept);
         }
-        self.names.retain(|it| it.count.leads_to(next));
         Ok(())
     }
 
     /// To be called after that. The anchor is sound without a tally, so a lack of room for one stops nothing.
     pub(super) fn follow(&mut self, count: Count) {
-        let last = self.names.pop();
-        let others = [std::mem::take(&mut self.names), std::mem::take(&mut self.copies)].concat();
-        others.into_iter().for_each(|old| drop(fs::remove_dir(self.path(old))));
+        let mut names = Vec::from_iter(self.names.extract_if(.., |it| it.count.leads_to(count)));
+        let last = names.pop();
+        names.append(&mut self.copies);
+        names.into_iter().for_each(|old| drop(fs::remove_dir(self.path(old))));
         let moved =
             last.map_or(Ok(None), |last| if_present(self.rename(&self.path(last), count, last.birth)));
         self.names.extend(match moved {
