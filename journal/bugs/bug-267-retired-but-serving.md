@@ -24,3 +24,4 @@ The cost: a plain `/v1/validators` is `catching_up` before a launch, in most sta
 
 **`tidewater validators`** still gave a cut-off node's committee as the present one. It now takes the table of the first node whose `/v1/validators` passes its barrier. If none does, it heads the table as not known to be up to date, sets `up_to_date` to false, and exits with 1.
 To print nothing would take the table from operators in a stall. The node also no longer keeps a table across a boundary. `validators_does_not_pass_off_the_committee_…` fails without this. The cost is that exit status in a stall, and a barrier for each call.
+A model that tested this found that a node of 0.2.0 passed, for its `/v1/validators` has no barrier. The command now asks for one itself.

@@ -52,7 +52,9 @@ impl ListMembers {
 /// The table of the first node whose committee passes a read barrier.
 async fn fetch_current(endpoints: &[Endpoint]) -> Option<(&Endpoint, Members)> {
     for node in endpoints.chunks(1) {
-        if let Ok(Validators { epoch, .. }) = within(TIMEOUT, node[0].get("/v1/validators")).await
+        // A node of 0.2.0 gives its committee without one.
+        if within(TIMEOUT, node[0].barrier()).await.is_ok()
+            && let Ok(Validators { epoch, .. }) = within(TIMEOUT, node[0].get("/v1/validators")).await
             && let Ok(found) = fetch(node).await
             && found.1.epoch >= epoch
         {
@@ -142,4 +144,20 @@ fn a_name_or_an_address_cannot_steer_the_terminal_or_add_a_row() {
     let table = describe(&Members { epoch: 1, boundary_height: Some(8), members: vec![member; 2] }, false);
     assert!(table.lines().all(|line| line.chars().all(|letter| matches!(letter, ' '..='~'))), "{table}");
     assert_eq!((table.lines().count(), table.matches("SIGNED TWICE").count()), (4, 2), "{table}");
+}
+
+#[tokio::test]
+async fn a_node_of_0_2_0_that_passes_no_barrier_is_not_up_to_date() {
+    use axum::routing::get;
+
+    for passes in [true, false] {
+        let router = axum::Router::new()
+            .route("/v1/validators", get(async || r#"{"total_stake":0,"validators":[]}"#))
+            .route("/v1/members", get(async || r#"{"epoch":0,"members":[]}"#))
+            .route(if passes { "/v1/barrier" } else { "/" }, get(async || r#"{"height":1}"#));
+        let listener = tokio::net::TcpListener::bind("127.0.0.1:0").await.unwrap();
+        let nodes = [listener.local_addr().unwrap().to_string().parse().unwrap()];
+        tokio::spawn(async { axum::serve(listener, router).await });
+        assert_eq!(fetch_current(&nodes).await.is_some(), passes);
+    }
 }

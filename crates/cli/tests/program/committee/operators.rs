@@ -98,9 +98,13 @@ impl Chain {
 
     /// The rows of `tidewater validators`, as `id` gives them.
     pub(super) fn members(&self, id: u16) -> Vec<Value> {
-        let said = self.folder.run(&format!("--json validators --api 127.0.0.1:{}", self.port(id)));
-        let table: Value = serde_json::from_slice(&said.stdout).unwrap();
-        assert_eq!(table["up_to_date"], said.status.success());
+        let mut table = Value::Null;
+        eventually("a read barrier passes", || {
+            let said = self.folder.run(&format!("--json validators --api 127.0.0.1:{}", self.port(id)));
+            table = serde_json::from_slice(&said.stdout).unwrap();
+            assert_eq!(table["up_to_date"], said.status.success());
+            said.status.success()
+        });
         table["members"].as_array().unwrap().clone()
     }
 
