@@ -15,6 +15,7 @@ use crate::folder::Folder;
 const ROOT: u32 = 0;
 const WRITABLE_BY_OTHERS: u32 = 0o022;
 const TMPFS_MAGIC: rustix::fs::FsWord = 0x0102_1994;
+const TMPFILES: &str = "/etc/tmpfiles.d/tidewater.conf";
 const MOUNTS: &str = "/proc/self/mountinfo";
 
 pub(super) struct Place {
@@ -177,7 +178,13 @@ impl Place {
     }
 
     fn anothers(&self, path: &Path) -> Error {
-        unfit(path, "belongs to another user", format!("chown -R {} {}/", self.user, self.dir.display()))
+        let problem = match Path::new(TMPFILES).exists() {
+            true => format!(
+                "belongs to another user, and {TMPFILES} will give it back unless you change that too"
+            ),
+            false => "belongs to another user".into(),
+        };
+        unfit(path, &problem, format!("chown -R {} {}/", self.user, self.dir.display()))
     }
 
     fn off_device(&self, problem: &str) -> Error {

@@ -1,0 +1,13 @@
+# 350. Advice that left a validator down
+
+**Found** by a model that followed the guides, and wrote none of them. Each time a step was missing.
+
+| how it showed | the fix |
+|---|---|
+| A validator that had run by hand could not be handed to the service. The guide's line in `/etc/tmpfiles.d` gave the anchor's folder back at each start | The package and the refusal name that file |
+| After a move, `anchor_on_device` in the copied config stopped the start | The guide takes it out |
+| After going back, 0.2.0 refused a vote key in `moved` | The guide takes it out |
+| `init` told a newcomer that had run too soon to just run, and the chain stood | It gives the status's advice too. A key that has voted is still refused |
+| A run as root left folders that the usual user could not write | The guide says to give them back. Root's run does not do so itself |
+
+**The tests.** None in CI, for only words have changed. **The cost.** None.
