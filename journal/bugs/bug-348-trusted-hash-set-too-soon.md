@@ -23,3 +23,6 @@ Only those with a confirmed log or a fence answer a hello, and its own stake cou
 **What it cost.** One more round of hellos at such a start.
 
 **What is left.** While over 40% of that epoch's stake has yet to start, the validator waits. It then hears just what one hears whose true peers are out of reach, as in `a_trusted_hash_guards_a_log_that_ends_before_the_boundary`. The chain would need that stake at the boundary anyway.
+
+A model that tested the fix found that running is not enough. Members with over 40% that have the hash, and no confirmed log, wait for themselves. If they have lost their logs, and keep the setting until the boundary, the chain stops for good.
+No rule is safe there: their earlier lives and the liars could have run that epoch, whatever all the others say, and a fence from the old committee may be of retired keys. The status now says to remove the setting at once.

@@ -126,6 +126,9 @@ pub struct Status {
     /// Whether it has yet to vote, and its log is missing, damaged or old. It then needs a chain that moves without it.
     #[serde(default)]
     pub lacks_log: bool,
+    /// Whether no epoch that a validator knows has its `trusted_hash`. It neither votes nor serves meanwhile.
+    #[serde(default)]
+    pub lacks_trusted_epoch: bool,
     /// The epoch of a validator's `trusted_hash`, while it cannot tell whether that has begun. It neither votes nor serves meanwhile.
     #[serde(default)]
     pub awaited_epoch: Option<u32>,

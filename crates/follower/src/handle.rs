@@ -112,6 +112,7 @@ impl Handle {
             pending: pending as u64,
             stall: None,
             lacks_log: false,
+            lacks_trusted_epoch: false,
             awaited_epoch: None,
             membership: None,
             handed_over_percent: None,

@@ -29,34 +29,17 @@ pub(crate) struct Bearings {
 }
 
 impl Bearings {
-    /// Gives `chain` the epochs that the machine remembers, and those up to the trusted hash, for which it may wait.
-    pub(crate) fn take(
-        chain: &Arc<Chain>,
-        config: &Config,
-        kept: &Keepsakes,
-        report: impl Fn(&str),
-    ) -> Result<Self> {
+    /// Gives `chain` the epochs that the machine remembers.
+    pub(crate) fn take(chain: &Arc<Chain>, config: &Config, kept: &Keepsakes) -> Result<Self> {
         let mut it = Self { chain: chain.clone(), begun: 0, is_absence_long: false, conflict: None };
-        let is_trusted =
-            |chain: &Chain| config.trusted_hash.is_none_or(|hash| number_of(chain, hash).is_some());
         let remembered = kept.recall();
-        if is_trusted(&remembered) {
+        if config.trusted_hash.is_none_or(|hash| number_of(&remembered, hash).is_some()) {
             ensure!(
                 it.adopt(&remembered),
                 "the data folder has other changes of committee than {}. {MISLED}, and set `trusted_hash`",
                 kept.epochs.display()
             );
             it.begun = remembered.latest_epoch().number;
-        }
-        if !is_trusted(chain) {
-            ensure!(
-                !config.sources.is_empty(),
-                "no epoch known here has the config's `trusted_hash`; name nodes that have it under `sources`"
-            );
-            it.await_answer(config, || {
-                report("Waiting until one of `sources` has the epoch of `trusted_hash`")
-            })?;
-            ensure!(is_trusted(chain), "{}", it.conflict.unwrap_or_default());
         }
         Ok(it)
     }
@@ -74,7 +57,7 @@ impl Bearings {
         let is_quick = absence < delay && !is_empty;
         let patience =
             if is_quick { self.chain.slot_time() } else { Timing::of(&self.chain).objection_wait() };
-        self.ask(config, patience).map(drop)
+        self.ask(config, patience)
     }
 
     /// The latest epoch that is proven to have begun. A trusted hash proves nothing, for it may have been set too soon.
@@ -100,27 +83,20 @@ impl Bearings {
             ),
             None => {}
         }
-        let trusted = config.trusted_hash.and_then(|hash| number_of(&self.chain, hash));
         // A newcomer has no vote before its epoch, and needs the leavers until that has begun.
-        let awaited = trusted.filter(|&it| it > self.begun && (lacks_log || it > admitted));
-        // The block that announces an epoch is final in the one before.
-        let announcer = self.chain.latest_epoch().number.saturating_sub(1);
-        let begun = awaited.map_or(self.begun, |it| it.min(announcer));
-        let compares_histories = lacks_log && self.is_absence_long && trusted.is_none();
-        Ok(Outside { absence, begun, trusted: awaited.filter(|&it| it > begun), compares_histories })
+        let is_awaited =
+            |&hash: &Hash| lacks_log || number_of(&self.chain, hash).is_none_or(|it| it > admitted);
+        let compares_histories = lacks_log && self.is_absence_long && config.trusted_hash.is_none();
+        Ok(Outside {
+            absence,
+            begun: self.begun,
+            trusted: config.trusted_hash.filter(is_awaited),
+            compares_histories,
+        })
     }
 
-    fn await_answer(&mut self, config: &Config, report: impl FnOnce()) -> Result<()> {
-        let (timing, mut report) = (Timing::of(&self.chain), Some(report));
-        while !self.ask(config, timing.objection_wait())? {
-            report.take().into_iter().for_each(|report| report());
-            std::thread::sleep(timing.patience);
-        }
-        Ok(())
-    }
-
-    /// Waits for every source, for any one of them can prove the rest to be behind. Says whether any has answered.
-    fn ask(&mut self, config: &Config, patience: Duration) -> Result<bool> {
+    /// Waits for every source, for any one of them can prove the rest to be behind.
+    fn ask(&mut self, config: &Config, patience: Duration) -> Result<()> {
         // Not our own chain, which may be a false one, and must not take a change that another source then contradicts.
         let theirs = Arc::new(self.chain.at_genesis());
         for epoch in self.chain.epochs().take(self.begun as usize + 1) {
@@ -150,7 +126,7 @@ impl Bearings {
             self.conflict =
                 Some(format!("the data folder has other changes of committee than the sources. {MISLED}"));
         }
-        Ok(begun.is_some() || epochs.rival().is_some())
+        Ok(())
     }
 
     /// Says whether the epochs of `other` fit ours.

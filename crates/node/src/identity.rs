@@ -37,7 +37,7 @@ impl Identity {
         {
             check_folder(&chain, config)?;
         }
-        let bearings = Bearings::take(&chain, config, &keepsakes, &report)?;
+        let bearings = Bearings::take(&chain, config, &keepsakes)?;
         let me = match chain.validator_with(&vote_key) {
             Some(me) => me,
             None => {

@@ -26,7 +26,8 @@ pub(crate) struct Sources {
 impl Sources {
     pub(crate) fn new(chain: &Arc<Chain>, config: &Config) -> Result<Self> {
         chain.outlive_rivals();
-        let (epochs, nodes) = (Arc::new(Epochs::new(chain.clone())), config.endpoints()?);
+        let unreached = config.trusted_hash.filter(|&hash| chain.epochs().all(|it| it.hash != hash));
+        let (epochs, nodes) = (Arc::new(Epochs::new(chain.clone()).trusting(unreached)), config.endpoints()?);
         Ok(Self { client: Client::with_epochs(epochs.clone(), nodes.clone()), epochs, nodes })
     }
 

@@ -337,6 +337,7 @@ async fn status(State(conduct): State<Conduct>) -> Json<Status> {
         pending: 0,
         stall: None,
         lacks_log: false,
+        lacks_trusted_epoch: false,
         awaited_epoch: None,
         membership: None,
         handed_over_percent: None,

@@ -54,6 +54,7 @@ pub(super) fn describe(
             first_round: stall.first_round.into_iter().map(tally).collect(),
         }),
         lacks_log: status.lacks_log,
+        lacks_trusted_epoch: status.lacks_trusted_epoch,
         awaited_epoch: status.awaited_epoch,
         unanswered: status.unanswered.map(|it| Unanswered {
             validators: it.validators,
@@ -102,6 +103,8 @@ pub(super) fn check_health(
                 percent(beyond_mtu)
             ),
         ))
+    } else if status.lacks_trusted_epoch {
+        Err(explain(Code::CatchingUp, "no peer or source has shown it an epoch with its `trusted_hash`"))
     } else if let Some(epoch) = status.awaited_epoch {
         Err(explain(
             Code::CatchingUp,

@@ -2,11 +2,13 @@
 
 mod check;
 mod download;
+mod lineage;
 mod message;
 
 use std::sync::Arc;
 use std::time::Duration;
 
+use rand::seq::IteratorRandom;
 use tidewater_chain::{
     ApprovedProposal, BlockKind, Chain, EndProof, EpochChange, EpochNumber, EpochRecord, Hash, Header,
     Height, Record, ValidatorId, epoch_of,
@@ -16,6 +18,7 @@ use tidewater_rotor::Budget;
 pub use self::check::{EpochCheck, EpochChecked};
 use self::check::{Finding, Task};
 use self::download::Downloads;
+use self::lineage::Lineage;
 pub use self::message::{Document, EpochMessage};
 use crate::context::Context;
 use crate::view::View;
@@ -57,6 +60,8 @@ pub(crate) struct Boundary {
     is_checking_end: bool,
     /// The latest epoch whose proof is in our log.
     logged: EpochNumber,
+    /// If there is a trusted hash.
+    lineage: Option<Lineage>,
     downloads: Downloads,
     to_one: Budget,
     to_all: Budget,
@@ -64,12 +69,13 @@ pub(crate) struct Boundary {
 
 /// Questions.
 impl Boundary {
-    pub(crate) fn new(log: &[EpochRecord]) -> Self {
+    pub(crate) fn new(log: &[EpochRecord], trusted: Option<Hash>) -> Self {
         Self {
             proposal: None,
             end: None,
             is_checking_end: false,
             logged: EpochRecord::latest_proven(log),
+            lineage: trusted.map(Lineage::of),
             downloads: Downloads::default(),
             to_one: Budget::new(TO_ONE_PER_S),
             to_all: Budget::new(TO_ALL_PER_S),
@@ -129,6 +135,20 @@ impl Boundary {
         message: EpochMessage,
     ) {
         let (ours, known) = (active(view), cx.chain.latest_epoch().number);
+        if let Some(lineage) = self.lineage.as_mut().filter(|it| !it.is_whole(&cx.chain)) {
+            match message {
+                EpochMessage::Status { known, .. } => lineage.on_status(from, known),
+                EpochMessage::Part { document, index, parts, bytes } => {
+                    if let Some(bytes) = self.downloads.on_part(cx, (document, from), (index, parts), bytes)
+                        && lineage.on_proof(&cx.chain, from, &bytes)
+                    {
+                        self.ask_for_lineage(cx, from, ours);
+                    }
+                }
+                _ => {}
+            }
+            return;
+        }
         match message {
             EpochMessage::Want { document, from: first } => self.serve(cx, view, from, document, first),
             EpochMessage::Status { known: theirs, hash, active } => {
@@ -188,6 +208,11 @@ impl Boundary {
                 self.proposal = Some(Held { approved, hash, since, next_offer });
             }
             Finding::Change(change) => return Some(Output::Change(change)),
+            Finding::Epoch(epoch)
+                if self.lineage.as_ref().is_some_and(|it| it.rules_out(epoch.number, epoch.hash)) =>
+            {
+                return Some(Output::Forger(from));
+            }
             // Keys that have retired may have leaked since, and must not be able to stop us.
             Finding::Epoch(epoch) if epoch.number > active(view) => {
                 let (number, hash) = (epoch.number, epoch.hash);
@@ -279,6 +304,16 @@ impl Boundary {
             let to = view.peers.with_gossip(cx, Vec::new());
             cx.effects.send_all(to, vec![Message::Epoch(EpochMessage::Offer(held.hash))]);
         }
+        if let Some(lineage) = self.lineage.as_mut().filter(|it| cx.now >= it.next_ask) {
+            lineage.next_ask = cx.now + cx.timing.retry;
+            // Not by stake, for retired keys may have most of that.
+            let peers = view.peers.roster().ids().filter(|&it| it != cx.me);
+            if !lineage.is_reached(&cx.chain)
+                && let Some(peer) = peers.choose(&mut cx.rng)
+            {
+                self.ask_for_lineage(cx, peer, active(view));
+            }
+        }
         self.downloads.tick(cx, |document| match document {
             Document::Proposal(_) => self.proposal.is_none(),
             Document::Change(hash) => {
@@ -286,6 +321,13 @@ impl Boundary {
             }
             Document::Proof(number) => number > active(view),
         });
+    }
+
+    fn ask_for_lineage(&mut self, cx: &mut Context, peer: ValidatorId, active: EpochNumber) {
+        match self.lineage.as_mut().and_then(|it| it.next_of(&cx.chain, peer)) {
+            Some(number) => self.downloads.begin(cx, Document::Proof(number), peer),
+            None => self.ask(cx, peer, active),
+        }
     }
 
     fn serve(&mut self, cx: &mut Context, view: View, peer: ValidatorId, document: Document, first: u32) {

@@ -24,8 +24,7 @@ pub(super) struct Awaited {
 
 impl Awaited {
     pub(super) fn new(cx: &Context, epoch: EpochNumber, nonce: u128) -> Self {
-        let committee =
-            cx.chain.epoch(epoch.into()).expect("a start waits for its trusted epoch").committee.clone();
+        let committee = cx.chain.epoch(epoch.into()).expect("its hash has been found").committee.clone();
         let calls = Calls::new(cx.me, committee.size().max(usize::from(cx.me) + 1));
         Self { epoch, committee, nonce, calls, earlier: BTreeSet::new() }
     }

@@ -1,8 +1,9 @@
 //! Keeps retired keys from leading a validator that is behind onto a history of their own.
 
+use rand::Rng;
 use tidewater_chain::{EpochNumber, Slot, ValidatorId, epoch_of};
 
-use super::{Lifecycle, Rejoin};
+use super::{Awaited, Lifecycle, Rejoin};
 use crate::context::Context;
 use crate::peers::Peers;
 use crate::{EpochMessage, Halt, Message, Welcome};
@@ -17,6 +18,11 @@ impl Lifecycle {
         self.awaited.as_ref().map(|it| it.epoch)
     }
 
+    /// Whether no epoch that we know has our trusted hash.
+    pub(crate) fn lacks_trusted_epoch(&self) -> bool {
+        self.sought.is_some()
+    }
+
     /// We neither vote nor serve in an earlier one.
     pub(super) fn earliest_epoch(&self) -> EpochNumber {
         self.begun.max(self.awaited_epoch().unwrap_or(0))
@@ -29,6 +35,13 @@ impl Lifecycle {
 
     /// To be called on every tick, with the first slot of our epoch.
     pub(super) fn ask_if_begun(&mut self, cx: &mut Context, first_slot: Slot) {
+        let found = self.sought.and_then(|hash| cx.chain.epochs().find(|it| it.hash == hash));
+        if let Some(epoch) = found.map(|it| it.number) {
+            // The block that announces an epoch is final in the one before.
+            self.on_begun(epoch.min(cx.chain.latest_epoch().number.saturating_sub(1)));
+            let nonce = cx.rng.random();
+            (self.sought, self.awaited) = (None, Some(Awaited::new(cx, epoch, nonce)));
+        }
         if let Some(epoch) = self.awaited_epoch().filter(|&it| epoch_of(first_slot) >= it.into()) {
             self.on_begun(epoch);
         }
@@ -43,7 +56,8 @@ impl Lifecycle {
         match message {
             // A block is taken only if it has the hash that we asked for.
             Message::Ping(_) | Message::Pong { .. } | Message::Block(_) => false,
-            _ if self.has_retired(cx, from) => true,
+            Message::Epoch(it) if self.sought.is_some() => matches!(it, EpochMessage::End(_)),
+            _ if self.sought.is_some() || self.has_retired(cx, from) => true,
             Message::Epoch(EpochMessage::Status { .. }) => unheard.is_some(),
             _ => unheard.is_some_and(|it| cx.chain.latest_epoch().number > it.known),
         }

@@ -178,3 +178,16 @@ fn a_new_machine_that_is_shown_two_histories_stops_until_a_trusted_hash_decides(
     chain.set(VICTIM, &format!("trusted_hash = '{hash}'"));
     waits_for_the_true_chain(chain, &hash);
 }
+
+#[test]
+fn a_trusted_hash_needs_no_source_even_beside_a_forged_change() {
+    let (mut chain, hash) = beside_a_forged_change();
+    chain.replace_machine(VICTIM);
+    chain.freeze(HONEST);
+    chain.set(VICTIM, &format!("trusted_hash = '{hash}'"));
+    starts_and_stands(&mut chain);
+    chain.explains(VICTIM, &["No peer or source has shown it an epoch with its `trusted_hash`"]);
+    chain.signal(HONEST, rustix::process::Signal::CONT);
+    chain.votes_in(1, [VICTIM, HONEST]);
+    assert_eq!(chain.status(VICTIM)["epoch_hash"], hash);
+}

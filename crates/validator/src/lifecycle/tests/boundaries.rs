@@ -139,8 +139,9 @@ fn at_the_boundary_block(log: &Recovered, slots_before: Slot, voters: ValidatorI
 
 #[test]
 fn a_rebooted_validator_votes_among_the_suffix_blocks_and_keeps_its_log_for_the_next_epoch() {
-    for log in [Recovered { fence: Some(0), ..Recovered::default() }, Recovered::default()] {
-        let (mut starter, fence) = at_a_fence_near_the_boundary(&log, 1);
+    let (rebooted, lost) = (Recovered { fence: Some(0), ..Recovered::default() }, Recovered::default());
+    for (log, windows_beyond) in [(&rebooted, 1), (&rebooted, 8), (&lost, 1), (&lost, 8)] {
+        let (mut starter, fence) = at_a_fence_near_the_boundary(log, windows_beyond);
         assert_eq!(starter.after(0), Some(Joined::AtFence(fence)), "it waits for its operator");
         assert!(starter.0.written().ends_with(&[Record::LastingFence(fence), Record::Fence(fence)]));
         assert_eq!(starter.cross(), Some(Joined::FromLog(FIRST)));
@@ -195,24 +196,33 @@ fn one_that_lacks_the_boundary_block_has_not_caught_up_however_near_the_next_fin
 
 #[test]
 fn a_trusted_epoch_is_awaited_until_three_fifths_of_its_stake_answer_from_an_earlier_one() {
-    let earlier = Welcome { nonce: NONCE - 1, ..STARTING };
-    let (later, stale) = (Welcome { voted: FIRST - 1, ..earlier.clone() }, Welcome { nonce: 0, ..STARTING });
+    let [earlier, later, stale]: [fn(u128) -> Welcome; 3] = [
+        |nonce| Welcome { nonce, ..STARTING },
+        |nonce| Welcome { nonce, voted: FIRST - 1, ..STARTING },
+        |_| STARTING,
+    ];
     let cases = [
-        (true, 2, &earlier, false),
-        (true, 1, &earlier, true),
-        (false, 2, &earlier, true),
-        (false, 3, &earlier, false),
-        (true, 4, &later, true),
-        (true, 4, &stale, true),
+        (true, 2, earlier, false),
+        (true, 1, earlier, true),
+        (false, 2, earlier, true),
+        (false, 3, earlier, false),
+        (true, 4, later, true),
+        (true, 4, stale, true),
     ];
     for (is_anchored, peers, answer, waits) in cases {
-        let (bench, outside) = (Bench::new(&[1; 5]), Outside { trusted: Some(1), ..Outside::default() });
+        let bench = Bench::new(&[1; 5]);
         announce_changes(&bench, 1);
+        let outside = Outside { trusted: Some(bench.cx.chain.latest_epoch().hash), ..Outside::default() };
         let log = Recovered { fence: Some(0), is_anchored, outside, ..Recovered::default() };
         let ours = Lifecycle::new(&bench.cx, &bench.committee, NONCE, &log);
         let mut starter = Starter(bench, ours);
         starter.hear(1..=4, &STARTING);
-        (1..=peers).for_each(|peer| starter.1.on_any_welcome(peer, answer));
+        let nonce = starter.0.sent().into_iter().find_map(|it| match it {
+            Message::Hello(hello) if hello.is_for_barrier() => Some(hello.nonce),
+            _ => None,
+        });
+        let answer = answer(nonce.unwrap());
+        (1..=peers).for_each(|peer| starter.1.on_any_welcome(peer, &answer));
         starter.after(0);
         let found = (starter.1.awaited_epoch().is_some(), starter.1.phase() == Phase::CatchingUp);
         assert_eq!(found, (waits, waits), "{is_anchored}, {peers} say {answer:?}");
