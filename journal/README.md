@@ -556,6 +556,8 @@ The first 47 are numbered by their harm, worst first. Those that are still open 
 - [346. A damaged transfer at the log's end needed `confirm`](bugs/bug-346-last-transfer-needs-confirm.md)
 - [347. The spare watermark was not read if the first was damaged](bugs/bug-347-spare-watermark-unread.md)
 - [348. A trusted hash that was set too soon halted its validator](bugs/bug-348-trusted-hash-set-too-soon.md)
+- [349. With a trusted hash and no source in reach, a validator never started](bugs/bug-349-trusted-hash-needs-a-source.md)
+- [350. Advice that left a validator down](bugs/bug-350-advice-that-left-a-validator-down.md)
 - [375. A follower whose disk hung gave no status](bugs/bug-375-no-status-with-a-hung-disk.md)
 - [376. A validator with a full disk said that it needed only time](bugs/bug-376-full-disk-is-catching-up.md)
 - [377. `restore` at a validator of 0.2.0 blamed the user's rights](bugs/bug-377-restore-blames-the-user.md)
