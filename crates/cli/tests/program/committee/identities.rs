@@ -87,7 +87,10 @@ fn old_certificates_show_a_restarted_node_no_vote_of_a_dead_validator() {
     chain.kill(0..2);
     chain.start(0..1);
     eventually("it has read its log", || chain.status(0)["unanswered"].is_object());
-    assert_eq!(chain.members(0)[1]["seen"]["last_vote_ms"].as_u64(), None);
+    let said = chain.folder.run(&format!("--json validators {}", chain.api()));
+    let table: serde_json::Value = serde_json::from_slice(&said.stdout).unwrap();
+    assert_eq!((said.status.code(), table["members"][1]["id"].as_u64()), (Some(1), Some(1)));
+    assert_eq!(table["members"][1]["seen"]["last_vote_ms"].as_u64(), None);
 }
 
 /// The label has only an index, which may have passed to this key.
