@@ -80,7 +80,8 @@ fn slow_syncs_leave_a_till_half_of_its_ten_seconds() {
 #[test]
 #[should_panic(expected = "was certified only after")]
 fn one_who_comes_back_over_a_thin_line_has_its_certificates_within_two_seconds() {
-    for Forecast { violations, .. } in forecasts(scenario("thin-return.toml")) {
+    for Forecast { violations, slot_certified_max_ms: ms, .. } in forecasts(scenario("thin-return.toml")) {
+        assert!(ms <= 4000, "far worse than is known: {ms} ms");
         let (late, others): (Vec<_>, Vec<_>) =
             violations.iter().partition(|it| it.contains("was certified only after"));
         assert!(others.is_empty(), "{others:?}");
@@ -111,6 +112,7 @@ fn machines_that_are_far_too_small_make_a_block_every_three_seconds() {
         let options = Options { threads: 2.try_into().ok(), ..Options::default() };
         let forecast = forecast::run(Scenario { seed, ..scenario.clone() }, &options);
         let blocks = forecast.unwrap().figures["blocks"].as_u64();
+        assert!(blocks >= Some(2), "far worse than is known: {blocks:?}");
         assert!(blocks >= Some(12), "machines that are far too small made {blocks:?} blocks in 36 s");
     }
 }
