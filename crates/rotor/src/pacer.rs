@@ -23,8 +23,9 @@ const DELAY_SAMPLES: usize = 16;
 /// The most datagrams that one request brings.
 const REQUEST: f32 = 32.0;
 
-/// The windows at the start, which let a short download take few round trips. 50 MB/s across 400 ms fills the largest.
-const ONE_SOURCE: Window = Window::of_requests(4.0, 1.0..=64.0);
+/// The windows at the start, which let a short download take few round trips. Eight sources fill the shared one, for a small
+/// committee has no more. 50 MB/s across 400 ms fills the largest.
+const ONE_SOURCE: Window = Window::of_requests(8.0, 1.0..=64.0);
 const ALL_SOURCES: Window = Window::of_requests(64.0, 2.0..=480.0);
 
 #[derive(Debug, Clone)]

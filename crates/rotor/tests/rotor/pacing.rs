@@ -45,15 +45,15 @@ struct Report {
 }
 
 fn fetch(lines: Lines, count: u64) -> Report {
-    fetch_on(Machine::default(), lines, count)
+    fetch_on(Machine::default(), SOURCES, lines, count)
 }
 
-fn fetch_on(machine: Machine, lines: Lines, count: u64) -> Report {
+fn fetch_on(machine: Machine, sources: usize, lines: Lines, count: u64) -> Report {
     let mut luck = rng(2);
     let (chain_id, first) = (TEST.chain.id(), block(6_400));
     let in_slot = |slot| Block::seal(&chain_id, slot, &Header::GENESIS, 1, first.body().clone());
     let blocks = BTreeMap::from_iter((1..=count).map(in_slot).map(|block| (block.id(), block)));
-    let bulk = |block| Want { is_bulk: true, sources: 1, ..want(block, SOURCES) };
+    let bulk = |block| Want { is_bulk: true, sources: 1, ..want(block, sources) };
     let mut wants = Vec::from_iter(blocks.values().map(bulk));
     let (peers, mut fetcher, mut rng) = (Arc::clone(&wants[0].likely), Fetcher::new(chain_id), rng(1));
     let (mut report, mut our_free_at, mut free_at) = (Report::default(), 0.0_f64, [0.0_f64; SOURCES]);
@@ -114,6 +114,14 @@ fn a_wide_line_brings_twenty_blocks_in_a_few_round_trips() {
     assert!(report.took_ms < 900 && report.waste < 1.02, "{report:?}");
 }
 
+/// That is 16 MB, which is what 40 s at 3,000 transfers a second leave. One round trip finds the sources.
+#[test]
+fn eight_sources_bring_a_backlog_of_sixteen_blocks_in_under_five_round_trips() {
+    let lines = Lines { ours: 0.001, of: |_| 0.002, hiccup_ms: 0.0, detour_ms: 0.0 };
+    let report = fetch_on(Machine::default(), 8, lines, 16);
+    assert!(report.took_ms < 500 && report.waste < 1.02, "{report:?}");
+}
+
 /// Each of the slow would take 8 s over its block, and is never so late as to be given up.
 #[test]
 fn slow_sources_hold_up_neither_the_others_nor_their_own_blocks() {
@@ -141,7 +149,7 @@ fn a_way_that_has_become_longer_is_not_taken_for_a_queue_for_ever() {
 fn a_machine_that_drops_datagrams_at_any_pace_does_not_stay_at_the_least_window() {
     for (unsent, paused_ms, most_ms) in [(0.2, 0, 15_000), (0.3, 300, 25_000)] {
         let lines = Lines { ours: 0.05, of: |_| 0.02, hiccup_ms: 400.0, detour_ms: 0.0 };
-        let report = fetch_on(Machine { unsent, deaf_ms: 80, paused_ms }, lines, 20);
+        let report = fetch_on(Machine { unsent, deaf_ms: 80, paused_ms }, SOURCES, lines, 20);
         assert!(report.took_ms < most_ms && report.waste < 1.5, "{report:?}");
     }
 }
