@@ -14,4 +14,11 @@
 
 **Other ways, and wrong guesses.** By reading, machines that boot with the time of their last shutdown still agree with the stalled chain at their first reading, and doubt the true time for two minutes. A clock cannot tell that from a false jump ahead.
 
-**A mend that was undone.** Another model showed that case on real processes. We then believed any jump ahead between a start and the first block. A third model let the clocks jump a day just then, and receipts were dated a day ahead, which 0.2.0 does not do. That breaks D119, so the mend is out, and the case is a known issue.
+**A mend that was undone.** Another model showed that case on real processes. We then believed any jump ahead between a start and the first block. A third model let the clocks jump a day just then, and receipts were dated a day ahead, which 0.2.0 does not do. That breaks D119, so the mend is out.
+
+**The mend that stays.** The readings cannot tell those two cases apart, but the kernel knows whether NTP has set the clock. The first time in a run that it says so, the next reading counts as the first, just as if the start had waited for NTP. Later jumps are doubted as before.
+`a_clock_that_boots_at_the_last_blocks_time_is_believed_once_ntp_has_set_it` fails without it. Three real validators, with a library in place of the kernel's clock and its answer, doubted the hour before the mend and believed it after. Synchronized from the start, they ignored the same jump.
+
+It costs the unit its `ProtectClock`, which forbids the question too. With no capability the validator still cannot set the clock. Neither that unit nor a real NTP service was run.
+
+**Still open:** clocks that are set by hand, or by a service that does not tell the kernel. `…_once_it_is_set_by_hand` is expected to fail.

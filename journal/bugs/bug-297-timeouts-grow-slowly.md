@@ -1,6 +1,6 @@
 # 297. Timeouts took minutes to outgrow a very slow network
 
-This is one part of that bug. Its overloads stay in [the known issues](../../docs/known-issues.md#under-overload).
+Two parts of that bug are here. Its other overloads stay in [the known issues](../../docs/known-issues.md#under-overload).
 
 **Found** by the simulator, in seeds 1733591 and 1736321.
 
@@ -13,3 +13,27 @@ This is one part of that bug. Its overloads stay in [the known issues](../../doc
 **Tests.** `timeouts_double_in_four_windows_if_…`, and seed 1736321, which was an expected failure. Any change shifts a seed, so we also played it under 16 timings. They failed without the fix, and all passed with it. They take too long for CI, which plays one.
 
 **What it cost.** Timeouts can overshoot by 22% in place of 5%. It was not run on real processes.
+
+## Machines that are far too small
+
+**How it showed.** Forty validators with 200 datagrams a second each made one to four blocks in 36 s. [We had blamed first sendings](bug-24-stall-feeds-itself.md#what-stays-open).
+
+**Cause.** A count showed that 38% of the datagrams were requests for pieces, and their answers. Those retries were not spaced out by the queue. Leaders also sent a second slice for each empty block, only to show that they were there.
+
+**The fix, in part.** Requests for pieces allow for the queue and are spaced out like other retries. A leader's pause between slices allows for it too, as its voters do.
+
+| forecasts of seeds 1 to 4 | blocks in 36 s | slots skipped |
+|---|---|---|
+| before, in two seeds | 1 and 4 | 74 to 91% |
+| requests spaced out | 3 to 7 | 73 to 90% |
+| **and fewer empty slices** | 4 to 14 | 46 to 90% |
+| and no pings in turn during a queue | 12 to 18 | 41 to 71% |
+| and blocks further apart by half the queue | 15 to 20 | 14 to 36% |
+| the bold row, and blocks further apart by the queue beyond 480 ms | 8 to 14 | 46 to 75% |
+
+Pings take over a quarter of such a machine, but they are what shows a heal, which by arithmetic would be seen 0.4 s later. And a leader cannot tell a queue of its own from a common one, so slower blocks could cost it slots among voters who see none.
+Both would risk the two seconds for a case that misses them anyway, so we left them out. The last row avoids the second risk, and gains too little.
+
+**Tests.** `pieces_that_wait_in_a_queue_…` and `an_empty_block_is_one_slice_…` fail without it. `machines_that_are_far_too_small_…` is still expected to fail.
+
+**What it cost.** During a queue, a piece that is really lost is asked for up to 1.2 s later, and again up to 16 times less often. It was not run on real processes.
