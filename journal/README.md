@@ -513,8 +513,11 @@ The first 47 are numbered by their harm, worst first. Those that are still open 
 - [293. Funded transfers expire while blocks are certified and not final](bugs/bug-293-expiry-in-a-long-stretch.md)
 - [294. Running nodes refused final blocks](bugs/bug-294-final-blocks-refused.md)
 - [295. A follower had 100 ms for its second source, and a stall hid `pending`](bugs/bug-295-two-regressions-in-look-ups.md)
+- [296. Outcomes take over two seconds](bugs/bug-296-late-outcomes.md)
 - [297. Timeouts took minutes to outgrow a very slow network](bugs/bug-297-timeouts-grow-slowly.md)
+- [298. A till's refusal takes over ten seconds](bugs/bug-298-slow-refusal.md)
 - [299. A validator's state passed its bound as a long stretch became final](bugs/bug-299-state-past-its-bound.md)
+- [300. 1,200 validators have not carried the full load](bugs/bug-300-full-load-among-1200.md)
 - [301. Installing the package ended a validator that ran by hand](bugs/bug-301-package-ends-a-validator.md)
 - [302. `enact` waited for ever at a validator that leaves](bugs/bug-302-enact-waits-at-a-leaver.md)
 - [303. The guide's steps left the anchor on the old device](bugs/bug-303-anchor-stays-on-the-old-device.md)
@@ -558,6 +561,8 @@ The first 47 are numbered by their harm, worst first. Those that are still open 
 - [348. A trusted hash that was set too soon halted its validator](bugs/bug-348-trusted-hash-set-too-soon.md)
 - [349. With a trusted hash and no source in reach, a validator never started](bugs/bug-349-trusted-hash-needs-a-source.md)
 - [350. Advice that left a validator down](bugs/bug-350-advice-that-left-a-validator-down.md)
+- [360. Forecasts blamed the validator for leaders who were skipped while cut off](bugs/bug-360-forecast-misdates-skips.md)
+- [361. A validator voted for a window after its fence, and did not attest](bugs/bug-361-no-word-after-a-fence.md)
 - [375. A follower whose disk hung gave no status](bugs/bug-375-no-status-with-a-hung-disk.md)
 - [376. A validator with a full disk said that it needed only time](bugs/bug-376-full-disk-is-catching-up.md)
 - [377. `restore` at a validator of 0.2.0 blamed the user's rights](bugs/bug-377-restore-blames-the-user.md)

@@ -73,6 +73,7 @@ fn slow_syncs_leave_a_till_half_of_its_ten_seconds() {
     let load = vec![Step { seconds: 30.0, rate: 20.0 }];
     for forecast in forecasts(Scenario { validators: 9, load, forecast, ..scenario("thin-links.toml") }) {
         let took_ms = 12.0 * forecast.figures["block_interval_mean_ms"].as_f64().unwrap();
+        assert!(took_ms <= 7000.0, "far worse than is known: {took_ms} ms");
         assert!(took_ms <= 5000.0, "twelve blocks take {took_ms} ms");
     }
 }

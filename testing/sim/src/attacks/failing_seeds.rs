@@ -1,4 +1,4 @@
-//! Drawn seeds that show a known issue. Any change of timing can make one pass without mending its cause.
+//! Drawn seeds that have shown a bug. Any change of timing can make one pass without mending its cause.
 
 use crate::oracle::Stop;
 use crate::plan::Plan;
@@ -34,7 +34,7 @@ fn timeouts_outgrow_delays_of_five_seconds_within_four_minutes() {
 
 #[test]
 fn an_honest_leader_keeps_its_slots_in_the_first_window_after_a_needed_witness_passes_its_fence() {
-    // About one timing in twelve shows it.
+    // About one timing in twelve showed it.
     assert_passes_under_timings(750_945, 128);
 }
 

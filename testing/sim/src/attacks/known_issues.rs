@@ -60,7 +60,10 @@ fn assert_certified_within_two_seconds(healed_in: Window) {
     assert_eq!(awaited(&world), LEFT_BEHIND.first());
     world.network.heal();
     assert_eq!(world.run_until(world.now + 2 * SECOND), Ok(()));
-    assert!(awaited(&world) > LEFT_BEHIND.first(), "the slot still has no certificate");
+    let is_in_time = awaited(&world) > LEFT_BEHIND.first();
+    assert_eq!(world.run_until(world.now + 3 * SECOND), Ok(()));
+    assert!(awaited(&world) > LEFT_BEHIND.first(), "far worse than is known");
+    assert!(is_in_time, "the slot still has no certificate");
 }
 
 /// The control: its votes are still kept.
