@@ -27,7 +27,10 @@ The three now run on, cross the boundary and drop 64 blocks. Their logs were sma
 
 **Tests.** Those of [full_disks.rs](../../crates/archive/tests/archive/full_disks.rs). The former expected failure had no free space in its world, and allowed 49 new shares. It now has a nearly full disk, and allows 4.
 
-**What it cost.** On such a disk a hand-over takes about four volumes in each 3 s, and remakes shares that could have been copied.
+**Attacked** by a model that wrote none of it. With all old blocks dropped already, two of four validators still stopped, for the limits were a quarter of the blocks that are held. They now count dropped blocks that are still on the disk, three full volumes, and the files that are to be made.
+`a_disk_that_is_all_but_full_has_no_ample_space_…` tests the rule.
+
+**What it cost.** A hand-over that would just fit now waits with up to 4 GiB free. On such a disk a hand-over takes about four volumes in each 3 s, and remakes shares that could have been copied.
 
 **Still open.** Each validator must make the shares that the others wait for too. If their logs begin further apart than they have room for, all wait until they are given some: `a_hand_over_ends_though_the_logs_begin_further_apart_…` is expected to fail.
 There no order helps, for those whose logs begin later must make twenty shares for the first, and have room for sixteen. A liar that keeps calling for other volumes can use the room up too.

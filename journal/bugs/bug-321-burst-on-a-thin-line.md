@@ -15,3 +15,6 @@ So the request still ends, and `a_dropped_block_is_awaited_for_as_long_as_its_by
 
 **With several sources.** A model that tested the fix, and wrote none of it, gave a follower six sources and 3 Mbit/s for a chain of 2.2. It was 60 to 85 blocks behind after 80 s, for it asked for another copy after a slot though bytes were coming.
 It now waits twice the median time of its last nine blocks, from one slot up to sixteen. Going by the bytes that come would have let a liar trickle. `blocks_that_each_take_over_a_slot_are_not_each_asked_for_twice` counts the copies. On a thin line, a source that stalls now costs that much longer.
+
+**A bug that the late downloads caused.** A model that tested them, and wrote none of them, asked once for four dropped blocks over a line of 60 kB/s. They went on from all five sources, and a minute later the follower was 103 blocks behind.
+They now end once it is over eight blocks behind: `a_dropped_block_that_nobody_awaits_is_given_up_…`. So on a line with nothing to spare, such a block still never comes.

@@ -35,6 +35,10 @@ impl Rationing {
         self.calls.sweep(cx, |it| shelf.short().contains(it));
         let waiting = self.calls.waiting().map(|(_, volume)| volume).chain(ours);
         self.awaited = waiting.flat_map(|it| shelf.short().range(it..it + AWAITED_AHEAD)).copied().collect();
+        // Two can be in the making, and a file can triple.
+        let largest =
+            self.awaited.iter().take(2 * AWAITED_AHEAD as usize).filter_map(|&it| cx.disk.size(it)).max();
+        let promised = promised.max(2 * 3 * largest.unwrap_or(0));
         let space = if shelf.short().is_empty() { Space::Ample } else { cx.disk.space(promised) };
         if space < std::mem::replace(&mut self.space, space) {
             shelf.postpone_remaking();

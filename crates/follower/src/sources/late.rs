@@ -1,4 +1,5 @@
 //! Dropped blocks that take longer to come than a client is kept waiting. Each goes on while its bytes come, for whoever asks again.
+//! But new blocks share the line, and they come first.
 
 use std::collections::VecDeque;
 use std::sync::Arc;
@@ -6,8 +7,9 @@ use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
 
 use parking_lot::Mutex;
 use tidewater_chain::Height;
+use tidewater_server::NEAR_TIP_SLOTS;
 use tokio::sync::watch;
-use tokio::time::timeout;
+use tokio::time::sleep;
 
 use super::{Proven, Sources, fetch};
 
@@ -15,6 +17,9 @@ use super::{Proven, Sources, fetch};
 const MOST_KEPT: usize = 4;
 /// None goes on for longer than so many requests may take, for a liar can trickle for ever.
 const MOST_WAITS: u32 = 64;
+
+/// All are given up once the follower is more blocks behind than this, which is well before it stops serving.
+const MOST_LAG: Height = NEAR_TIP_SLOTS as Height / 3;
 
 #[derive(Default)]
 pub(super) struct Late(Mutex<VecDeque<(Height, watch::Receiver<Option<Proven>>)>>);
@@ -37,7 +42,7 @@ async fn download(sources: Arc<Sources>, height: Height, outcome: watch::Sender<
     // Only bytes keep it going. Otherwise followers that name each other would ask each other for ever.
     let given_up = async {
         outcome.closed().await;
-        let mut seen = 0;
+        let (mut seen, mut frontier) = (0, sources.frontier.subscribe());
         for wait in 0..MOST_WAITS {
             if std::mem::replace(&mut seen, bytes.load(Relaxed)) == seen {
                 return;
@@ -47,8 +52,10 @@ async fn download(sources: Arc<Sources>, height: Height, outcome: watch::Sender<
                 late.truncate(MOST_KEPT - 1);
                 late.push_front((height, outcome.subscribe()));
             }
-            if timeout(sources.timing.request, outcome.closed()).await.is_ok() {
-                return;
+            tokio::select! {
+                () = outcome.closed() => return,
+                _ = frontier.wait_for(|it| it.height > sources.progress.height() + MOST_LAG) => return,
+                () = sleep(sources.timing.request) => {}
             }
         }
     };

@@ -58,3 +58,15 @@ async fn a_dropped_block_that_outlasts_its_request_is_there_for_the_next() {
     stage.caught_up().await;
     eventually("the block comes", async || stage.endpoint().block(1, true).await.ok()).await;
 }
+
+#[tokio::test]
+async fn a_dropped_block_that_nobody_awaits_is_given_up_once_the_follower_falls_behind() {
+    let mut stage = pruned().await;
+    stage.follow(&[Conduct::Trickling(Duration::from_secs(10))]).await;
+    stage.caught_up().await;
+    let ask = async || tokio::time::timeout(Duration::from_secs(1), stage.endpoint().block(1, true)).await;
+    assert!(ask().await.is_err());
+    stage.grow(20);
+    tokio::time::sleep(Duration::from_secs(11)).await;
+    assert!(ask().await.is_err(), "it has gone on fetching the block");
+}

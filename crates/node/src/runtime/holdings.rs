@@ -7,8 +7,10 @@ use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result};
 use tidewater_api::FinalBlock;
-use tidewater_archive::{Disk, Sample, Space, Volume};
-use tidewater_chain::{Batch, Block, Body, Finality, Header, Height, Transfer};
+use tidewater_archive::{Disk, Sample, Space, Volume, volume_blocks};
+use tidewater_chain::{
+    Batch, Block, Body, DEFAULT_BLOCK_LIMIT, Finality, Header, Height, TRANSFER_BYTES, Transfer,
+};
 use tidewater_server::report_failure;
 use tidewater_store::{Error, Rescued, Room, Samples, Shares};
 use tidewater_validator::Event;
@@ -46,6 +48,18 @@ impl Retention {
     fn sample_bytes(&self, room: Room, retained: u64) -> u64 {
         let all = (room.free + room.returning + room.held).saturating_sub(room.reserve());
         all.min(self.most_bytes.unwrap_or(u64::MAX)).saturating_sub(retained) / 2
+    }
+}
+
+/// At half of the last reserve the validator takes no blocks, and without blocks no room comes back. That reserve shrinks with the
+/// log, though old volumes do not, so only room for a few full ones is ample.
+fn space(room: Room, full_volume: u64, promised: u64) -> Space {
+    if room.free < (room.last_reserve() * 5 / 8).max(promised) {
+        Space::Exhausted
+    } else if room.free < room.last_reserve().max((3 * full_volume).min(room.reserve() / 2)) + promised {
+        Space::Scant
+    } else {
+        Space::Ample
     }
 }
 
@@ -128,13 +142,11 @@ impl Disk for Holdings<'_> {
         !self.node.retention.wants_room(self.room)
     }
 
-    /// At half of the last reserve the validator takes no blocks, and without blocks no room comes back.
     fn space(&mut self, promised: u64) -> Space {
-        match self.node.archive.measure_free_bytes().zip(self.room.map(|it| it.last_reserve())) {
-            Some((free, last)) if free < last * 5 / 8 => Space::Exhausted,
-            Some((free, last)) if free < last + promised => Space::Scant,
-            _ => Space::Ample,
-        }
+        let Some(free) = self.node.archive.measure_free_bytes() else { return Space::Ample };
+        let (chain, log) = (&self.node.chain, self.room.map_or(0, |it| it.held + it.returning));
+        let full_volume = volume_blocks(chain) * chain.scaled((DEFAULT_BLOCK_LIMIT * TRANSFER_BYTES) as u64);
+        space(Room { free, returning: 0, held: log, daily: 0 }, full_volume, promised)
     }
 
     fn next_rescued(&self, height: Height) -> Option<Height> {
@@ -241,6 +253,17 @@ impl Sample for Holdings<'_> {
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn a_disk_that_is_all_but_full_has_no_ample_space_however_small_its_log_is() {
+        let with = |free: u64, promised: u64| {
+            space(Room { free: free << 20, returning: 0, held: 1 << 20, daily: 0 }, 245 << 20, promised << 20)
+        };
+        assert_eq!(
+            [with(1000, 0), with(500, 0), with(500, 600)],
+            [Space::Ample, Space::Scant, Space::Exhausted]
+        );
+    }
 
     #[test]
     fn the_sample_gets_half_of_what_the_reserve_the_cap_and_the_retained_blocks_leave() {
