@@ -566,6 +566,7 @@ The first 47 are numbered by their harm, worst first. Those that are still open 
 - [375. A follower whose disk hung gave no status](bugs/bug-375-no-status-with-a-hung-disk.md)
 - [376. A validator with a full disk said that it needed only time](bugs/bug-376-full-disk-is-catching-up.md)
 - [377. `restore` at a validator of 0.2.0 blamed the user's rights](bugs/bug-377-restore-blames-the-user.md)
+- [378. A node with an empty disk gave blocks, and refused their epochs](bugs/bug-378-blocks-without-their-epochs.md)
 - [379. A follower said `serving`, and refused every transfer](bugs/bug-379-serving-but-refusing.md)
 - [380. A small disk filled with blocks that had been dropped](bugs/bug-380-room-comes-back-late.md)
 - [385. `submitMany` let a saved batch expire if its source awaited](bugs/bug-385-slow-source-expires.md)

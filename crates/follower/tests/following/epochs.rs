@@ -315,3 +315,26 @@ async fn a_node_that_is_slower_than_the_clients_patience_still_shows_that_keys_h
     };
     assert!(faults.iter().any(|it| matches!(it.1, Fault::Forged(_))), "{faults:?}");
 }
+
+async fn with_an_empty_disk_in_a_stall() -> Stage {
+    let mut stage = founded();
+    admit(&stage, 7);
+    let tip = stage.world.height();
+    stage.follow(&[Conduct::Stalled]).await;
+    assert!(!stage.status_when("it has the chain", |it| it.height == tip).await.serving);
+    stage
+}
+
+#[tokio::test]
+#[should_panic(expected = "it needs the end of the list")]
+async fn a_client_learns_an_epoch_from_a_node_with_an_empty_disk() {
+    let stage = with_an_empty_disk_in_a_stall().await;
+    assert_eq!(fresh(&stage).learn(&stage.endpoint(), 1).await, Ok(true), "it needs the end of the list");
+}
+
+#[tokio::test]
+async fn with_an_empty_disk_it_gives_the_epochs_of_its_blocks_and_never_says_that_they_are_all() {
+    let stage = with_an_empty_disk_in_a_stall().await;
+    assert!(stage.endpoint().epochs(1).await.unwrap().more);
+    assert_eq!(stage.endpoint().epochs(2).await.unwrap_err().code(), Some(tidewater_api::Code::CatchingUp));
+}

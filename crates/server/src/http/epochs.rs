@@ -3,7 +3,7 @@
 use axum::extract::{Query, State};
 use axum::http::header::CONTENT_TYPE;
 use axum::response::{IntoResponse, Response};
-use tidewater_api::{EpochsPage, EpochsQuery};
+use tidewater_api::{Code, EpochsPage, EpochsQuery};
 
 use super::failure::Reply;
 use super::{Shared, to_json};
@@ -14,11 +14,16 @@ use super::{Shared, to_json};
 #[utoipa::path(get, path = "/v1/epochs", tag = "chain", params(EpochsQuery),
     responses((status = 200, description = "A page of proofs", body = EpochsPage)))]
 pub(super) async fn epochs(State(api): Shared, Query(query): Query<EpochsQuery>) -> Reply<Response> {
-    // With an old or an empty disk it may lack one that it has given before.
-    if api.node.has_lost_disk() {
-        api.node.check_serving()?;
+    let mut page = EpochsPage::of(&api.node.chain, query.from.unwrap_or(1));
+    // With an old or an empty disk it may lack one that it has given before, so it never says that there are no more. But the
+    // blocks that it gives cannot be checked without those that it has.
+    if api.node.has_lost_disk() && api.node.check_serving().is_err() {
+        if page.proofs.is_empty() {
+            return Err(Code::CatchingUp.into());
+        }
+        page.more = true;
     }
-    let page = api.room.hold(to_json(&EpochsPage::of(&api.node.chain, query.from.unwrap_or(1))), None)?;
+    let page = api.room.hold(to_json(&page), None)?;
     api.proofs_upload.wait_to_send(page.len()).await;
     Ok(([(CONTENT_TYPE, "application/json")], page).into_response())
 }
