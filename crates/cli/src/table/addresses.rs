@@ -69,9 +69,7 @@ pub(super) fn parse(text: &str) -> Result<(Vec<Address>, Option<String>)> {
                 // A comment after an address runs to the end of the line.
                 let is_next_comment =
                     || cells.get(at + 1).is_some_and(|it| it.trim_start().starts_with("# "));
-                if addresses.len() > before
-                    && (uncommented(cell) != cell && mentions_address(cell) || is_next_comment())
-                {
+                if addresses.len() > before && (is_commented_address(cell) || is_next_comment()) {
                     check_comment(text)?;
                     ensure!(
                         column.is_some() || !cells.iter().skip(at + 1).any(resembles_address),
@@ -80,7 +78,15 @@ pub(super) fn parse(text: &str) -> Result<(Vec<Address>, Option<String>)> {
                     break;
                 }
             }
-            ensure!(addresses.len() > before, "the row has no address; fill that in, or remove the row");
+            let or_else = if before == 0 && named.is_none() {
+                ". If it is the header, name one column `address`"
+            } else {
+                ""
+            };
+            ensure!(
+                addresses.len() > before,
+                "the row has no address; fill that in, or remove the row{or_else}"
+            );
             // A comma in a name, or a cell that is left out, moves the others.
             let has_several = || cells.iter().filter(|it| mentions_address(it)).count() > 1;
             ensure!(
@@ -112,7 +118,10 @@ fn find_header<'a>(records: impl Iterator<Item = Record<'a>>) -> Result<Option<H
         std::iter::from_fn(|| records.next_if(|it| is_comment(&it.cells) || !it.cells.iter().any(is_data)));
     let (comments, rows): (Vec<_>, Vec<_>) =
         above.map(|it| Header { line: it.line, cells: it.cells }).partition(|it| is_comment(&it.cells));
-    let is_table = records.any(|it| it.cells.len() > 1 && !is_comment(&it.cells));
+    let is_one_cell = |cells: &StringRecord| {
+        cells.len() == 1 || is_commented_address(&cells[0]) && !cells.iter().skip(1).any(resembles_address)
+    };
+    let is_table = records.any(|it| !is_one_cell(&it.cells) && !is_comment(&it.cells));
     let (is_wide, is_named) =
         (|it: &&Header| filled(&it.cells) > 1, |it: &&Header| !it.named(&ADDRESS).is_empty());
     let comments = comments.iter().filter(|it| is_table && is_wide(it));
@@ -136,6 +145,10 @@ fn uncommented(cell: &str) -> &str {
         .map(|(at, _)| &cell[..at])
         .find(|it| it.ends_with(char::is_whitespace))
         .unwrap_or(cell)
+}
+
+fn is_commented_address(cell: &str) -> bool {
+    uncommented(cell) != cell && mentions_address(cell)
 }
 
 /// The words of a cell that are meant as addresses.
@@ -230,6 +243,7 @@ mod tests {
     fn a_title_or_a_comment_with_commas_is_no_header() {
         for text in [
             "# name, address, and owner\n@1",
+            "# name, address, and owner\n@1 # Ann, Berlin",
             "Shops, March\naddress\n@1",
             "Address:,12 Main St\nname,address\nAnn,@1",
         ] {

@@ -8,7 +8,9 @@ use tidewater_chain::{Address, Currency, Reference};
 
 use super::amount::{currency_in, is_currency, may_be_one_number, parse_amount};
 use super::header::Header;
-use super::records::{Record, check_comment, check_quotes, filled, is_comment, mentions_address, quoted};
+use super::records::{
+    Record, check_comment, check_quotes, filled, has_cells_in_comment, is_comment, mentions_address, quoted,
+};
 use super::reference::read_reference;
 
 /// A first name and a country, which differ from currencies only in their capitals.
@@ -141,7 +143,7 @@ impl Columns {
             self.header.as_ref().map_or((0, usize::MAX), |it| (it.line, it.cells.len()));
         // A name in the first column may begin with `#` too.
         let may_be_comment = self.address == 0 || address.is_empty();
-        if amount.contains('#') || (may_be_comment && is_comment(cells)) {
+        if (amount.contains('#') || (may_be_comment && is_comment(cells))) && has_cells_in_comment(text) {
             check_comment(if is_comment(cells) { text } else { &text[text.find(address).unwrap_or(0)..] })?;
         }
         if line <= header_line || filled(cells) == 0 || (may_be_comment && is_comment(cells)) {
@@ -227,9 +229,11 @@ impl Columns {
                 ),
                 Some(ours) => {
                     bail!(
-                        "the row or a title names the currency {}, and this chain's is {}",
+                        "the row or a title names the currency {}, and this chain's is {}; remove a row of other money. If \
+                         that is only a name, write the amount as a sum such as \"{}\"",
                         quoted(cell),
-                        ours.code()
+                        ours.code(),
+                        ours.format(1250)
                     )
                 }
                 None => bail!(

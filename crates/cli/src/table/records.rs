@@ -79,6 +79,12 @@ pub(super) fn check_comment(text: &str) -> Result<()> {
     Ok(())
 }
 
+/// Whether the comment in `text` could hold a row of several cells.
+pub(super) fn has_cells_in_comment(text: &str) -> bool {
+    let (comment, delimiters) = (text.split_once('#').unwrap_or_default().1, DELIMITERS.map(char::from));
+    comment.trim_end().trim_end_matches(delimiters).contains(delimiters)
+}
+
 /// Whether this is how a spreadsheet writes a failed formula: `#N/A`, `#DIV/0!` and so on, in the user's language.
 pub(super) fn is_failed_formula(cell: &str) -> bool {
     cell.trim().strip_prefix('#').is_some_and(|rest| {

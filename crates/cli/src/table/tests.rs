@@ -271,3 +271,11 @@ fn a_currency_is_seen_in_any_case_and_in_a_comment_or_heading() {
     assert_refused("# in USD cents\n@,1200", "this chain's is EUR");
     assert_pays("# in cents of EUR\n@,1200,2027-01 EUR pay", 1200, "2027-01 EUR pay");
 }
+
+#[test]
+fn an_address_in_a_comment_of_one_cell_is_no_row() {
+    for text in ["@,5 # see https://books.example/@", "# was:@,\r\n@,5", "@,5 # formerly=@\n"] {
+        assert_pays(text, 5, "");
+    }
+    assert_refused("amount,address\n5,@\n# see https://books.example/7,@", "may have run into a comment");
+}
