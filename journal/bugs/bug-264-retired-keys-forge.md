@@ -49,9 +49,10 @@ A forger beside a busy honest node looks the same, so the vote stays. But when o
 
 **A failed attempt.** For a change that is only announced, we excused busy nodes while too few slots had passed since the announcement's date, and no node had said that the new epoch had begun. A model that wrote none of it broke that: retired keys gave the true announcement a later date, `tidewater epochs` saved it, and a later run took a forged receipt beside busy honest nodes. We took it out.
 
-**What replaced it** uses no date. A reader keeps what each node has said of the latest change. Busy nodes count as down if it has the announcement only from nodes, none has said that the change has begun, and the notice of every other node still holds. A notice is the blocks that were left by that node's status, counted down in slots on the reader's own clocks.
-The notice of the block's own node may have run out, for a forger could as well have hidden the change. A file may be of any age, which is what broke the first attempt.
-`one_busy_node_of_two_…_while_a_change_is_announced` and `a_busy_node_that_has_told_…` show it, with a twin in TypeScript. The cost: each such receipt waits nine slots, as beside a dead node.
+**What replaced it** uses no date. Each status gives a notice: the blocks that are left, which the reader counts down in slots on its own clocks. Busy nodes count as down while it has the announcement only from nodes, and the least notice that it has ever heard still runs.
+A forger can give a new reader a false notice, but could as well hide the change. A file may be of any age, which is what broke the first attempt.
+`one_busy_node_of_two_…_while_a_change_is_announced` and `a_busy_node_is_excused_only_…` show it, with a twin in TypeScript. The cost: each such receipt waits nine slots, as beside a dead node.
+Our first version passed over the notice of the block's own node, and let a node renew its notice. A model that wrote none of it had a leaver announce the change honestly, and its key forge a receipt after the boundary, which a running client took.
 To have a busy node answer the question all the same would gain nothing. A recent header passes no gate, so that `busy` comes from a proxy's limit or a stuck disk.
 
-**What stays open.** A reader with the announcement on file waits for the boundary, and `one_busy_node_of_two_…_on_file` is expected to fail.
+**What stays open.** A reader waits for a boundary that is late, or that it has on file, and `one_busy_node_of_two_…_on_file` is expected to fail.

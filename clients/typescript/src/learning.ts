@@ -4,7 +4,7 @@ import { Announcements } from "./announcements.js";
 import { epochOf, type Chain, type Epoch } from "./chain.js";
 import { items, readObject, u32 } from "./codec.js";
 import { Turns } from "./deadline.js";
-import { epochsFile, extendChain, hashOf } from "./epochs.js";
+import { boundaryAfter, epochsFile, extendChain, hashOf } from "./epochs.js";
 import { attempt, ensure, Problem } from "./errors.js";
 import { EpochChangeProof, Hash, Header } from "./formats.js";
 import type { Api } from "./http.js";
@@ -48,11 +48,11 @@ export class Epochs {
     return Math.max(...[epochs[this.#begun], epochs.at(-2), this.#trustedEpoch].map((it) => it?.firstHeight ?? 0));
   }
 
-  /** Whether the latest change replaces `signers`, and all that is known apart from `source` is that it has yet to. */
-  presumesInOffice(signers: Hash, source: Api): boolean {
+  /** Whether the latest change replaces `signers`, and by all that nodes have said cannot have begun. */
+  presumesInOffice(signers: Hash): boolean {
     const { number, firstHeight } = this.chain.epochs.at(-1)!;
     const areLeaving = this.leastHeight < firstHeight && this.chain.epochs.at(-2)?.committee.id === signers;
-    return areLeaving && this.#announcements.isPending(number, source.url);
+    return areLeaving && this.#announcements.isPending(number);
   }
 
   /** Takes note of a header that is proven final. */
@@ -74,7 +74,7 @@ export class Epochs {
 
   /** Even if the committee of a later epoch is the same, its parameters may not be. */
   async coverSlot(api: Api, slot: number): Promise<void> {
-    this.#announcements.note(api.url, epochOf(slot));
+    this.#noteNotice(epochOf(slot), 0);
     await this.#learn(api, epochOf(slot));
     ensure(this.chain.epochs[epochOf(slot)], "UnknownEpoch", "the node has no epoch change that leads to its proof");
   }
@@ -84,15 +84,17 @@ export class Epochs {
     const number = u32.read(status.epoch ?? 0);
     const agrees = () => [undefined, status.epoch_hash ?? this.chain.id].includes(this.chain.epochs[number]?.hash);
     const latest = number + Number(typeof status.boundary_height === "number");
-    const blocksLeft = Number(status.boundary_height) - Number(status.height) || 0;
-    const noticeMs = blocksLeft * this.chain.genesis.parameters.slot_ms;
-    this.#announcements.note(api.url, latest, latest > number ? noticeMs : undefined);
+    this.#noteNotice(latest, latest > number ? Number(status.boundary_height) - Number(status.height) || 0 : 0);
     await this.#learn(api, latest);
     // Another node behind the same URL may lack the change.
     if (!this.chain.epochs[latest]) await this.#learn(api, latest);
     if (!this.chain.epochs[latest]) throw new Problem("catching_up");
     await this.#fetchUnless(api, true, agrees);
     ensure(agrees(), "WrongEpoch", "the node's epoch is none of this chain's");
+  }
+
+  #noteNotice(epoch: number, blocksLeft: number): void {
+    this.#announcements.note(epoch, blocksLeft * this.chain.genesis.parameters.slot_ms);
   }
 
   get #trustedEpoch(): Epoch | undefined {
@@ -136,8 +138,7 @@ export class Epochs {
         ensure(follows, "Gap", "the node's epoch changes do not follow each other");
         [number, hash] = [number + 1, hashOf(this.chain, proof.change)];
         unchecked.push(proof);
-        if (hash === this.#trusted || this.#trustedEpoch)
-          await inTurns(this.#add(api, unchecked.splice(0)), api.signal);
+        if (hash === this.#trusted || this.#trustedEpoch) await inTurns(this.#add(unchecked.splice(0)), api.signal);
         else held += EpochChangeProof.bytes(proof).length;
       }
     }
@@ -145,14 +146,15 @@ export class Epochs {
     ensure(this.#trustedEpoch, "Untrusted", `the node has no epoch with the trusted hash: ${cause}`);
   }
 
-  *#add(api: Api, proofs: EpochChangeProof[]): Steps<void> {
+  *#add(proofs: EpochChangeProof[]): Steps<void> {
     for (const proof of proofs) {
       const known = this.chain.epochs[proof.change.epoch];
       if (known?.hash === hashOf(this.chain, proof.change)) continue;
       const isOpen = proof.change.epoch > (this.#trustedEpoch?.number ?? 0);
       ensure(isOpen, "Untrusted", "the node's epoch changes do not lead to the trusted hash");
       extendChain(this.chain, proof);
-      this.#announcements.onFetched(api.url, proof.change.epoch);
+      this.#noteNotice(proof.change.epoch, boundaryAfter(this.chain, 1));
+      this.#announcements.fetched = proof.change.epoch;
       yield;
     }
   }

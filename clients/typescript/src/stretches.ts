@@ -83,7 +83,7 @@ export class Stretches {
     };
     if (await hearObjections(validators, source, vote, outages)) return;
     // Only busy nodes stand in the way.
-    if (this.epochs.presumesInOffice(signers, source)) return;
+    if (this.epochs.presumesInOffice(signers)) return;
     // A long walk outlasts most busy spells.
     const race = new Deadline(Infinity, source.signal);
     const api = validators.api(source.url, race.signal);

@@ -258,11 +258,11 @@ test("while a change is announced, a busy node is excused unless the change may 
       return [200, { chain_id: vectors.chain_id, height: PAID_AT, ...status }];
     };
   const pending = announcing({ boundary_height: PAID_AT + 10_000 });
-  const lookUp = async (other: Node, chain = fresh()) => {
+  const lookUp = async (other: Node, chain = fresh(), source = pending) => {
     const later: Node = (url, request) => (/status|epochs/.test(url.pathname) ? other : busy)(url, request);
     const [end, urls] = [
       new AbortController(),
-      await Promise.all([pending, later].map((it) => balancer(context, [it]))),
+      await Promise.all([source, later].map((it) => balancer(context, [it]))),
     ];
     const onFailure = (url: string, failure: Error) => url === urls[0] && end.abort(failure);
     const found = await new Client(chain, urls, { patienceMs: 2_000, onFailure }).receipt(id, end.signal);
@@ -275,6 +275,7 @@ test("while a change is announced, a busy node is excused unless the change may 
     lookUp(pending),
     assert.rejects(lookUp(announcing({ boundary_height: PAID_AT + 1 })), /too busy/),
     assert.rejects(lookUp(announcing({ epoch: 1, epoch_hash: vectors.epochs[1].hash })), /too busy/),
+    assert.rejects(lookUp(busy, fresh(), announcing({ boundary_height: PAID_AT + 1 })), /too busy/),
     assert.rejects(lookUp(busy, onFile), /too busy/),
   ]);
 });

@@ -73,7 +73,7 @@ impl CrossCheck<'_> {
         }
         let vote = || async {
             match self.vote(&others, proof.header).await {
-                Err(Fault::Unconfirmed) if self.epochs.presumes_in_office(signers, source) => Ok(()),
+                Err(Fault::Unconfirmed) if self.epochs.presumes_in_office(signers) => Ok(()),
                 verdict => verdict,
             }
         };

@@ -105,12 +105,12 @@ impl Epochs {
         heights.fold(self.begun_at.load(Relaxed), Height::max)
     }
 
-    /// Whether the latest change replaces `signers`, and all that is known apart from `source` is that it has yet to.
-    pub(crate) fn presumes_in_office(&self, signers: &Committee, source: &Endpoint) -> bool {
+    /// Whether the latest change replaces `signers`, and by all that nodes have said cannot have begun.
+    pub(crate) fn presumes_in_office(&self, signers: &Committee) -> bool {
         let next = self.chain.latest_epoch();
         self.least_height() < next.first_height
             && self.chain.epoch_at_height(next.first_height - 1).committee.id() == signers.id()
-            && self.announcements.lock().is_pending(next.number.into(), source)
+            && self.announcements.lock().is_pending(next.number.into())
     }
 
     /// The block at `height` is proven final.
@@ -135,7 +135,7 @@ impl Epochs {
 
     /// Sees that the epoch of `slot` is known. Even if the committee is the same, the parameters may not be.
     pub async fn cover_slot(&self, node: &Endpoint, slot: Slot) -> Result<(), Fault> {
-        self.announcements.lock().note(node, epoch_of(slot), None);
+        self.note_notice(epoch_of(slot), 0);
         let is_known = self.learn(node, epoch_of(slot)).await?;
         is_known.then_some(()).ok_or(ProofError::UnknownEpoch.into())
     }
@@ -155,12 +155,14 @@ impl Epochs {
             ours.zip(status.epoch_hash).is_none_or(|(ours, theirs)| ours == theirs)
         };
         let latest = u64::from(status.epoch) + u64::from(status.boundary_height.is_some());
-        let blocks_left = |last: Height| last.saturating_sub(status.height).try_into().unwrap_or(0);
-        let notice = status.boundary_height.map(|last| self.chain.slot_time() * blocks_left(last));
-        self.announcements.lock().note(node, latest, notice);
+        self.note_notice(latest, status.boundary_height.map_or(0, |last| last.saturating_sub(status.height)));
         self.learn(node, latest).await?.then_some(()).ok_or(Fault::CATCHING_UP)?;
         self.fetch_unless(node, true, agrees).await?;
         agrees().then_some(()).ok_or(Fault::Wrong("its epoch is none of this chain's"))
+    }
+
+    fn note_notice(&self, epoch: u64, blocks_left: Height) {
+        self.announcements.lock().note(epoch, self.chain.slot_time() * blocks_left.try_into().unwrap_or(0));
     }
 
     /// The epoch of the trusted hash, or else of the genesis. `None` until the chain has reached it.
@@ -215,7 +217,7 @@ impl Epochs {
                 if self.trusted == Some(hash) || self.trusted_epoch().is_some() {
                     held = 0;
                     for proof in std::mem::take(&mut unchecked) {
-                        self.add(node, proof)?;
+                        self.add(proof)?;
                         tokio::task::yield_now().await;
                     }
                 }
@@ -226,14 +228,15 @@ impl Epochs {
         }
     }
 
-    fn add(&self, node: &Endpoint, proof: EpochChangeProof) -> Result<(), Fault> {
+    fn add(&self, proof: EpochChangeProof) -> Result<(), Fault> {
         let (chain, number) = (&self.chain, proof.change.epoch);
         if chain.epoch(number.into()).is_some_and(|known| known.hash == proof.change.hash(&chain.id())) {
             return Ok(());
         }
         match chain.extend(proof.clone()) {
             Ok(_) => {
-                self.announcements.lock().on_fetched(node, number.into());
+                self.note_notice(number.into(), chain.activation_delay() + chain.snapshot_blocks());
+                self.announcements.lock().fetched = Some(number.into());
                 Ok(())
             }
             Err(EpochError::Rival(_)) if self.trusted_epoch() >= Some(number) => Err(Fault::Untrusted),

@@ -5,8 +5,8 @@ use std::sync::atomic::{AtomicUsize, Ordering::SeqCst};
 use std::time::Duration;
 
 use tidewater_api::Status;
-use tidewater_chain::testing::entry;
-use tidewater_chain::{Change, Member, ProofError, Receipt, Transfer};
+use tidewater_chain::testing::{TestChain, entry};
+use tidewater_chain::{Chain, Change, Genesis, Member, ProofError, Receipt, Transfer};
 use tidewater_client::{Client, Endpoint, Epochs, Error, Fault, Timing};
 use tidewater_follower::{Config, Follower};
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
@@ -181,8 +181,11 @@ async fn a_forger_beside_a_busy_node_cannot_tie_its_block_to_the_true_chain() {
     );
 }
 
+/// Its boundary is minutes away.
 fn announced() -> Stage {
-    let stage = founded();
+    let test = TestChain::new(&[1; 5]);
+    let genesis = Genesis { protocol: 2, ..test.chain.genesis().clone() };
+    let stage = Stage::on(TestChain { chain: Chain::reopen(genesis).unwrap().into(), ..test }, 3);
     stage.world.reconfigure(Change::Admit(Member { stake: 1, entry: entry(5) }));
     stage
 }
@@ -208,7 +211,7 @@ async fn one_busy_node_of_two_does_not_withhold_a_block_while_a_change_is_announ
 }
 
 #[tokio::test]
-async fn a_busy_node_that_has_told_of_a_change_is_excused_only_until_that_can_have_begun() {
+async fn a_busy_node_is_excused_only_until_the_least_notice_of_a_change_has_run_out() {
     let stage = announced();
     let nodes = beside_a_busy_node(&stage, Conduct::Honest).await;
     let status = nodes[0].status().await.unwrap();
@@ -218,13 +221,13 @@ async fn a_busy_node_that_has_told_of_a_change_is_excused_only_until_that_can_ha
         let (epochs, mut proof) = (Arc::new(fresh(&stage)), stage.world.block(4).unwrap().proof);
         epochs.fetch(&nodes[0]).await.unwrap();
         for status in said {
-            epochs.on_status(&nodes[1], &status).await.unwrap();
+            epochs.on_status(&nodes[0], &status).await.unwrap();
         }
         uninformed(epochs, nodes.clone()).complete(&nodes[0], &mut proof).await
     };
     let verdicts = tokio::join!(
         verdict_after(vec![ahead(10_000)]),
-        verdict_after(vec![ahead(1)]),
+        verdict_after(vec![ahead(1), ahead(10_000)]),
         verdict_after(vec![begun, ahead(10_000)])
     );
     assert_eq!(verdicts, (Ok(()), Err(Fault::Unconfirmed), Err(Fault::Unconfirmed)));
