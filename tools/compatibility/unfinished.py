@@ -60,8 +60,8 @@ def finish_payout(box: Sandbox) -> None:
     assert old.returncode == 3 and option, "the old command does not print the payout's id"
     named = f"{PAY} {option[0]}"
     doubt = box.attempt(named)
-    assert doubt.returncode == 3 and "--restored yes" in doubt.stderr, "it counts transfers that may be another payout's"
-    for command in (f"{named} --restored yes", named):
+    assert doubt.returncode == 3 and "--claim-unmarked" in doubt.stderr, "it counts transfers that may be another payout's"
+    for command in (f"{named} --claim-unmarked", named):
         box.run(command)
         assert wages(box) == sum(AMOUNTS), "the payout did not pay each line once"
     with (box.folder / "wages.journal/results.csv").open(encoding="utf-8-sig") as file:

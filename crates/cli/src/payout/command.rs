@@ -53,6 +53,11 @@ pub(crate) struct Payout {
     /// one that may be another's]
     #[arg(long, value_name = "ANSWER")]
     restored: Option<Restored>,
+    // Off by default, for two payouts could count one transfer. Turn it on when `pay` asks, if no other shared a line with this
+    // one. See journal/bugs/bug-232-shared-transfer.md.
+    /// For a payout that release 0.2.0 began: count the transfers that it would have signed as its own, and no other payment
+    #[arg(long)]
+    claim_unmarked: bool,
     /// How long to wait for the outcomes of each batch, or for a block [default: long enough for a batch to expire]
     #[arg(long, value_name = "SECONDS")]
     timeout: Option<u32>,
@@ -124,6 +129,7 @@ impl Payout {
             journal: journal.into(),
             signer: Signer::new(&seed, &plan),
             restored: self.restored,
+            claims_unmarked: self.claim_unmarked,
             has_warned: false.into(),
             knows_unpaid: false.into(),
             reasons: Default::default(),

@@ -191,7 +191,7 @@ impl Journal {
                 *counts.entry(*step).or_default() += 1;
             }
         }
-        let answer = if self.plan.began_without_id() { ", with `--restored yes`" } else { "" };
+        let answer = if self.plan.began_without_id() { ", with `--claim-unmarked`" } else { "" };
         counts.into_iter().try_for_each(|(step, count)| {
             let path = self.folder.join(receipts_name(step));
             check_lines(&path, count).with_context(|| {

@@ -66,7 +66,9 @@ struct Run {
     journal: RefCell<Journal>,
     /// The user's word, which only a payout of release 0.2.0 needs.
     restored: Option<Restored>,
-    /// Whether a row has been counted as paid on that word.
+    /// Their word that no other payout has made the very transfers that this one would.
+    claims_unmarked: bool,
+    /// Whether such a transfer has been counted.
     has_warned: Cell<bool>,
     /// The rows that the journal calls unpaid are in no block up to this.
     searched: Cell<Height>,

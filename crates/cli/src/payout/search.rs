@@ -48,7 +48,7 @@ impl Run {
         };
         // A row has one transfer in each period, so the proof of its expiry spares the reading of that period.
         let expired = places.iter().map(expiry).min().unwrap_or_default();
-        if expired > self.searched.get() {
+        if expired > self.searched.get() && !self.heeds_equal_payments() {
             self.searched.set(self.client.height().await?.clamp(self.searched.get(), expired));
         }
         let first = self.searched.get() + 1;

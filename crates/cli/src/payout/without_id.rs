@@ -51,7 +51,7 @@ impl Run {
             Mark::Plain if self.rows[place].reference.is_none() => return Ok(true),
             Mark::Plain => {
                 "Release 0.2.0 signs just that transfer for this payout, and for any other that shares the line and \
-                 began with it. Give `--restored yes` to count such lines as paid. If another payout has counted one \
+                 began with it. Add `--claim-unmarked` to count such lines as paid. If another payout has counted one \
                  too, then pay that line in a new payout."
             }
             Mark::Other if is_open && self.heeds_equal_payments() => {
@@ -63,15 +63,19 @@ impl Run {
         let (line, header) = (self.rows[place].line, receipt.block.header);
         let when = format!("at height {}, dated {}", header.height, date(header.time.unix_ms));
         ensure!(
-            self.restored == Some(Restored::Yes),
+            self.restored == Some(Restored::Yes) || mark == Mark::Plain && self.claims_unmarked,
             "line {line}: this account made the same payment {when}, in transfer {}, and the journal has no receipt of \
              it.\n{advice}",
             receipt.transfer.id(&self.client.chain().id())
         );
-        if !self.has_warned.replace(true) {
+        if mark == Mark::Other {
             note(&format!(
-                "warning: lines count as paid on your word, the first being line {line}, {when}. If another payout made \
-                 those transfers, pay their lines under a new id and journal"
+                "warning: line {line} counts as paid by a transfer that this payout did not sign, {when}"
+            ));
+        } else if !self.has_warned.replace(true) {
+            note(&format!(
+                "warning: unmarked transfers count on your word, the first being that of line {line}, {when}. If another \
+                 payout has counted one too, pay its line under a new id and journal"
             ));
         }
         Ok(true)

@@ -175,7 +175,7 @@ fn a_transfer_that_either_of_two_payouts_of_release_0_2_0_may_have_sent_is_neith
             old.expect(&format!("{named} {options}"), 3, "pay that line in a new payout", 1);
             assert!(old.rent.chain.folder.read(&format!("{journal}/results.csv")).contains(",undecided,"));
         }
-        old.expect(&format!("{named} --restored yes"), 0, "on your word", 1);
+        old.expect(&format!("{named} --claim-unmarked"), 0, "on your word", 1);
     }
 }
 
@@ -210,7 +210,7 @@ fn the_word_that_nothing_was_restored_does_not_disown_the_journals_own_transfers
     let id = old.begin("j", false);
     old.expect(&format!("j {id} --restored no"), 0, "", 1);
     old.rent.shell("rm -r j/receipts && mkdir backup && cp j/000000.step backup");
-    old.expect(&format!("j {id} --restored no"), 3, "--restored yes", 1);
+    old.expect(&format!("j {id} --restored no"), 3, "--claim-unmarked", 1);
     old.expect(&format!("backup {id} --restored no"), 0, "", 1);
 }
 
@@ -224,4 +224,22 @@ fn a_replaced_journal_does_not_send_what_it_had_signed() {
     for options in ["", "--restored yes", "--dry-run"] {
         old.expect(&format!("j {id} {options}"), 3, "another journal has begun", 1);
     }
+}
+
+#[test]
+fn claiming_unmarked_transfers_counts_no_payment_that_the_journal_cannot_have_made() {
+    let old = Release::new(&[Some(REFERENCE)]);
+    let named = format!("j {} --claim-unmarked", old.begin("j", false));
+    old.pay_by_hand(old.expires - 1);
+    old.expect(&named, 3, "--restored no", 1);
+    old.expect(&format!("{named} --restored no"), 0, "", 2);
+}
+
+#[test]
+fn a_line_that_was_paid_by_hand_while_its_own_transfer_expired_is_not_paid_again() {
+    let old = Release::with(256, &[Some(REFERENCE)]);
+    old.pay_by_hand(old.expires - 1);
+    let id = old.begin("j", true);
+    eventually("the first period is over", || old.rent.height() > old.expires);
+    old.expect(&format!("j {id} --restored yes"), 0, "did not sign", 1);
 }
