@@ -12,4 +12,4 @@
 
 **Later.** The balance that `transfer --all` reads now shares the height's deadline. `the_timeout_bounds_the_balance_…` failed before. [Bug 264](bug-264-retired-keys-forge.md#the-fix-tested-again) tells of a wait that made short timeouts fail.
 
-**A timeout under 4 s** did not bound signing. It does now, unless a node has proven a height by then: the wait for a silent one beside it may still take up to 4 s, or such a payment could never be sent. `a_timeout_of_a_second_…` was an expected failure.
+**What remains.** A timeout under 4 s does not bound signing, so `a_timeout_of_a_second_…` is expected to fail. We tried giving up at the timeout if no height was proven by then. A model that tested it, and wrote none of it, showed that `--timeout 1` then sent nothing through a healthy node 600 ms away, where 0.2.0 pays. A far node looks like a silent one, so we undid it.

@@ -54,11 +54,6 @@ impl Client {
         self.likely_height(false).await.map(|_| self.floor.get())
     }
 
-    /// The highest that this client has seen proven so far. It asks nobody.
-    pub fn proven_height(&self) -> Height {
-        self.floor.get()
-    }
-
     /// Raises the floor as [`Self::height`] says, and adds the blocks that have likely come while slow validators were awaited.
     /// One who `needs_current` also gets the pending changes, and an error if no validator is current.
     pub(crate) async fn likely_height(&self, needs_current: bool) -> Result<Height, Error> {

@@ -51,7 +51,7 @@ async fn no_lie_passes_for_an_expiry() {
         let (folder, api) = merchant_and_liar(status, answer).await;
         let receiver = folder.ok("address shop.key");
         for command in [
-            format!("transfer --key shop.key --to {receiver} --amount 1 --timeout 4"),
+            format!("transfer --key shop.key --to {receiver} --amount 1 --timeout 1"),
             "submit signed.json --timeout 1 --json".to_owned(),
             format!("receipt {}", "00".repeat(32)),
         ] {

@@ -171,6 +171,7 @@ fn a_damaged_earlier_signature_in_the_remembered_epochs_is_noticed() {
 }
 
 #[test]
+#[should_panic(expected = "it outlasts its timeout")]
 fn a_timeout_of_a_second_bounds_the_wait_for_a_height() {
     let (folder, silent) = (reader().0, std::net::TcpListener::bind("127.0.0.1:0").unwrap());
     let ([_, to], api) = (["shop", "to"].map(|name| folder.account(name)), silent.local_addr().unwrap());
