@@ -4,7 +4,7 @@
 
 **The cause.** A 5xx costs its connection, a sole URL was tried three times at once, and the pause after that was always 200 ms. The proxy counts the connections that it rejects.
 
-**The fix.** The first three tries stay quick. After that the pause is half the time for which the URL has failed, up to 2 s. All calls of one client share ten retries a second at such a URL, and one good answer frees them all. Streams, and the program's wait for a height, pause in the same way. TypeScript keeps its connections, and was not affected.
+**The fix.** The first three tries stay quick. After that the pause is half the time for which the URL has failed, up to 2 s. All calls of one client share ten retries a second at such a URL, and one good answer frees them all. Streams, and the program's wait for a height, pause in the same way. We wrongly took TypeScript to be [unaffected](bug-366-typescript-shut-out.md).
 
 **What else was tried or weighed.** To keep the connection after a 5xx would be free, but behind a balancer of connections a client would then never leave a node that is behind.
 

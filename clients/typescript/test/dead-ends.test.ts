@@ -187,3 +187,18 @@ test("a refusal does not wait twice for a node that has failed", LIMIT, async (c
   await assert.rejects(client.submit(transfer, context.signal), { name: "Unanswered" });
   assert.equal(offers, 1);
 });
+
+test("payments that a proxy rejects stay within its limit on connections", LIMIT, async (context) => {
+  let [rejections, isShut] = [0, true];
+  const node: Node = (url, request) => {
+    if (isShut) (rejections++, request.socket.destroy());
+    return nodeAt(60)(url, request);
+  };
+  const [client, began] = [new Client(chain, [await balancer(context, [node])]), performance.now()];
+  const payments = Promise.all(Array.from({ length: 30 }, () => client.submit(transfer, context.signal)));
+  await sleep(3_000);
+  const [count, seconds] = [rejections, (performance.now() - began) / 1_000];
+  isShut = false;
+  assert.deepEqual((await payments)[29], receipt);
+  assert.ok(count <= 100 + 25 * seconds, `the proxy would stay shut: ${count} connections`);
+});
