@@ -17,3 +17,6 @@
 **Attacked again.** That mend made currencies mind their capitals, to spare the name Aud, and so `250,50 Euros` paid 2.50 once more. A third model found it. Capitals no longer count, but for those two names, and a currency in a comment or a heading above the rows counts too. A title such as `Acme Euro Trading` is refused with them.
 
 **A fourth model** showed that two allowances in that mend were holes: any mention of cents spared a title, and `250,-- EUR` passed. Each time, it was a rule to refuse less that let a wrong sum through. Only the chain's own code with "cents" is spared now. Some sound files stay refused, such as one with the name Nok, or with a URL that has an address in a comment.
+
+**Sound files.** A comment with no delimiter in it cannot hold a row of two cells, so `pay` and `genesis` no longer look for one there. `an_address_in_a_comment_of_one_cell_is_no_row` shows it.
+A name that is also a currency stays refused, and the message says how to write the amount. We weighed sparing a column headed `name`, or one that has other words too. But an export of assets has `USDC` under `name`, and an unknown currency is another word.

@@ -13,3 +13,5 @@
 **Attacked.** Another model still had strangers watched: after a comma in a comment, under a commented `deposit address`, and under `address,`. It also had four sound lists refused, for the earliest likely row became the header. All are mended, with two tests, but one: a title with a comma above a header that has no column `address` is refused, for it looks like a header above a row with no address.
 
 **Attacked again.** That mend dropped a cell after a comment, and passed over a commented header above a short row. A cell that may be either is now refused, as are two comments that may each be the header.
+
+**Sound files.** Commas within comments no longer make a list a table, so a comment above it is not taken for its header. `a_title_or_a_comment_with_commas_is_no_header` has the case. The title with a comma stays refused, and the message now says to name the column. So does an address that follows no space in a comment, for an appended row gives the same bytes.

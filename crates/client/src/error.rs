@@ -175,7 +175,7 @@ pub enum Error {
     #[error("no validator gave an answer:{}", list(.0))]
     Unanswered(Vec<(String, Fault)>),
     /// This chain would never take the transfer: its signature is wrong or another chain's, its amount is zero, or anyone
-    /// or nobody could spend from its receiver's address. This call did not send it.
+    /// could spend from its receiver's address. Or nobody could, and the money would be lost. This call did not send it.
     #[error("{0}")]
     Invalid(Problem),
     /// It is proven that the transfer never took effect and never will. It is safe to sign another.
@@ -199,9 +199,10 @@ impl From<UnsafeReceiver> for Error {
     fn from(error: UnsafeReceiver) -> Self {
         Self::Invalid(match error {
             UnsafeReceiver::SmallOrder => Code::UnsafeReceiver.into(),
+            // Nodes take such a transfer, so none of their codes is true of it.
             UnsafeReceiver::NoKey => Problem {
                 title: "Nobody could spend from the receiver's address".into(),
-                ..Problem::new(Code::UnsafeReceiver, error.to_string())
+                ..Problem::new(Code::Other, error.to_string())
             },
         })
     }

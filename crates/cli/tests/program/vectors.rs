@@ -2,14 +2,17 @@
 
 use std::fs;
 use std::sync::{Arc, LazyLock};
+use std::time::Duration;
 
 use serde_json::{Value, from_value, json};
 use tidewater_api::FinalBlock;
 use tidewater_chain::testing::{TestChain, account_key};
-use tidewater_chain::{Announcement, Chain, EpochChangeProof, Receipt, Transfer};
-use tidewater_client::{Client, Epochs, Error, MemoryError, ProvenBlock, attach, parse_reference};
+use tidewater_chain::{
+    AccountKey, Address, Announcement, Chain, EpochChangeProof, Payment, Receipt, Reference, Transfer,
+};
+use tidewater_client::{Client, Endpoint, Epochs, Error, MemoryError, ProvenBlock, attach, parse_reference};
 
-use crate::common::Folder;
+use crate::common::{Folder, free_ports};
 
 static VECTORS: LazyLock<Value> =
     LazyLock::new(|| serde_json::from_str(include_str!("../../../../docs/vectors.json")).unwrap());
@@ -56,12 +59,32 @@ async fn nothing_is_signed_or_sent_to_an_address_that_has_no_key_or_needs_none()
             &format!("transfer {order}"),
             &format!("sign {order} --expires 9"),
             "attach payment.json --signature signature",
-            "submit signed.json",
+            "submit signed.json --api 127.0.0.1:1",
         ] {
             let said = String::from_utf8(folder.run(command).stderr).unwrap();
             assert!(said.contains("ask the receiver"), "{command}: {said}");
         }
     }
+}
+
+#[tokio::test]
+async fn submit_gives_the_receipt_of_a_transfer_that_was_paid_to_an_address_with_no_key() {
+    let (folder, port) = (Folder::new(), free_ports(2));
+    let (_devnet, api) = (folder.devnet(1, port), format!("127.0.0.1:{port}"));
+    let key = AccountKey::from_seed(&tidewater_node::read_seed(&folder.path("alice.key")).unwrap());
+    let (node, mut receiver) = (api.parse::<Endpoint>().unwrap(), Address([0; 32]));
+    receiver.0[0] = 2;
+    let expires = node.status().await.unwrap().height + 200;
+    let payment =
+        Payment { sender: key.address(), receiver, amount: 5000, reference: Reference([1; 16]), expires };
+    let transfer = key.sign(&folder.chain_id(), payment);
+    folder.write("signed.json", json!(transfer));
+    let submit = format!("submit signed.json --receipt paid.json --api {api}");
+    let said = String::from_utf8(folder.run(&submit).stderr).unwrap();
+    assert!(said.contains("Nobody could spend") && !said.contains("unsafe_receiver"), "{said}");
+    node.submit(&transfer, Duration::from_secs(60)).await.unwrap();
+    folder.ok(&submit);
+    folder.ok("verify paid.json");
 }
 
 #[test]

@@ -12,6 +12,7 @@ use std::cell::OnceCell;
 use std::fs;
 use std::io::{self, Read, Write};
 use std::net::{Shutdown, TcpListener, TcpStream};
+use std::os::unix::process::CommandExt;
 use std::process::Stdio;
 use std::sync::atomic::{AtomicBool, Ordering};
 use std::sync::{Arc, Mutex, mpsc};
@@ -454,7 +455,10 @@ fn pause_beside_a_copy(left: u64) {
     let rent = Rent::new();
     rent.leave(AMOUNT + left);
     let (folder, proxy) = (&rent.chain.folder, Withholder::before(&rent.api));
-    let mut paused = folder.spawn(&rent.command("j", &proxy.address), "paused.log");
+    let (mut command, log) = (folder.command(&rent.command("j", &proxy.address)), folder.path("paused.log"));
+    // If the tests' own group is orphaned, as when their shell ends, a stopped process in it gets SIGHUP.
+    command.process_group(0).stdout(Stdio::null()).stderr(fs::File::create(log).unwrap());
+    let mut paused = Process(command.spawn().unwrap());
     proxy.next();
     signal(paused.0.id().into(), Signal::STOP);
     waitid(WaitId::Pid(Pid::from_child(&paused.0)), WaitIdOptions::STOPPED).unwrap();
