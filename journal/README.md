@@ -563,6 +563,10 @@ The first 47 are numbered by their harm, worst first. Those that are still open 
 - [350. Advice that left a validator down](bugs/bug-350-advice-that-left-a-validator-down.md)
 - [360. Forecasts blamed the validator for leaders who were skipped while cut off](bugs/bug-360-forecast-misdates-skips.md)
 - [361. A validator voted for a window after its fence, and did not attest](bugs/bug-361-no-word-after-a-fence.md)
+- [365. `--restored yes` paid a line again that had been paid by hand](bugs/bug-365-hand-payment-skipped.md)
+- [366. TypeScript's retries shut a merchant out of the proxy](bugs/bug-366-typescript-shut-out.md)
+- [367. `submit` gave no receipt for a transfer to an address with no key](bugs/bug-367-no-receipt-for-no-key.md)
+- [368. A paused `pay` died by a signal in a test](bugs/bug-368-paused-pay-hung-up.md)
 - [375. A follower whose disk hung gave no status](bugs/bug-375-no-status-with-a-hung-disk.md)
 - [376. A validator with a full disk said that it needed only time](bugs/bug-376-full-disk-is-catching-up.md)
 - [377. `restore` at a validator of 0.2.0 blamed the user's rights](bugs/bug-377-restore-blames-the-user.md)
