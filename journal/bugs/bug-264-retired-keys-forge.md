@@ -49,10 +49,10 @@ A forger beside a busy honest node looks the same, so the vote stays. But when o
 
 **A failed attempt.** For a change that is only announced, we excused busy nodes while too few slots had passed since the announcement's date, and no node had said that the new epoch had begun. A model that wrote none of it broke that: retired keys gave the true announcement a later date, `tidewater epochs` saved it, and a later run took a forged receipt beside busy honest nodes. We took it out.
 
-**What replaced it** uses no date. Each status gives a notice: the blocks that are left, which the reader counts down in slots on its own clocks. Busy nodes count as down while it has the announcement only from nodes, and the least notice that it has ever heard still runs.
-A forger can give a new reader a false notice, but could as well hide the change. A file may be of any age, which is what broke the first attempt.
-`one_busy_node_of_two_…_while_a_change_is_announced` and `a_busy_node_is_excused_only_…` show it, with a twin in TypeScript. The cost: each such receipt waits nine slots, as beside a dead node.
-Our first version passed over the notice of the block's own node, and let a node renew its notice. A model that wrote none of it had a leaver announce the change honestly, and its key forge a receipt after the boundary, which a running client took.
-To have a busy node answer the question all the same would gain nothing. A recent header passes no gate, so that `busy` comes from a proxy's limit or a stuck disk.
+**A second failed attempt** used no date. Each status gave a notice: the blocks that were left, which the reader counted down on its own clocks. Busy nodes counted as down while the announcement came from no file, and the other nodes' notices still ran. That of the block's own node did not count, for a forger could as well have hidden the change. On real processes it gave receipts beside a busy node.
+A model that wrote none of it had a leaver announce the change honestly, and its key forge a receipt after the boundary, which a running client took.
 
-**What stays open.** A reader waits for a boundary that is late, or that it has on file, and `one_busy_node_of_two_…_on_file` is expected to fail.
+**A third** counted the least notice that any node had ever given, and passed its tests. But a notice is true only if its node was current. One that lagged, and is busy since, leaves a forger the rest of its notice, where the vote refuses. We took both out.
+
+To have a busy node answer the question all the same would gain nothing. A recent header passes no gate, so that `busy` comes from a proxy's limit or a stuck disk.
+So receipts still wait for the boundary, and `one_busy_node_of_two_…_while_a_change_is_announced` is expected to fail.

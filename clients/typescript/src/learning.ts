@@ -1,10 +1,9 @@
 // Fetches a chain's epoch changes from nodes that it does not trust. It only ever extends what the chain knows.
 
-import { Announcements } from "./announcements.js";
 import { epochOf, type Chain, type Epoch } from "./chain.js";
 import { items, readObject, u32 } from "./codec.js";
 import { Turns } from "./deadline.js";
-import { boundaryAfter, epochsFile, extendChain, hashOf } from "./epochs.js";
+import { epochsFile, extendChain, hashOf } from "./epochs.js";
 import { attempt, ensure, Problem } from "./errors.js";
 import { EpochChangeProof, Hash, Header } from "./formats.js";
 import type { Api } from "./http.js";
@@ -24,7 +23,6 @@ export class Epochs {
   readonly #turns = new Map<string, Turns>();
   /** The latest epoch of which a block is proven. */
   #begun = 0;
-  readonly #announcements = new Announcements();
 
   constructor(
     readonly chain: Chain,
@@ -48,13 +46,6 @@ export class Epochs {
     return Math.max(...[epochs[this.#begun], epochs.at(-2), this.#trustedEpoch].map((it) => it?.firstHeight ?? 0));
   }
 
-  /** Whether the latest change replaces `signers`, and by all that nodes have said cannot have begun. */
-  presumesInOffice(signers: Hash): boolean {
-    const { number, firstHeight } = this.chain.epochs.at(-1)!;
-    const areLeaving = this.leastHeight < firstHeight && this.chain.epochs.at(-2)?.committee.id === signers;
-    return areLeaving && this.#announcements.isPending(number);
-  }
-
   /** Takes note of a header that is proven final. */
   note({ slot }: Header): void {
     const { number, hash } = this.chain.epochAt(slot);
@@ -74,7 +65,6 @@ export class Epochs {
 
   /** Even if the committee of a later epoch is the same, its parameters may not be. */
   async coverSlot(api: Api, slot: number): Promise<void> {
-    this.#noteNotice(epochOf(slot), 0);
     await this.#learn(api, epochOf(slot));
     ensure(this.chain.epochs[epochOf(slot)], "UnknownEpoch", "the node has no epoch change that leads to its proof");
   }
@@ -84,17 +74,12 @@ export class Epochs {
     const number = u32.read(status.epoch ?? 0);
     const agrees = () => [undefined, status.epoch_hash ?? this.chain.id].includes(this.chain.epochs[number]?.hash);
     const latest = number + Number(typeof status.boundary_height === "number");
-    this.#noteNotice(latest, latest > number ? Number(status.boundary_height) - Number(status.height) || 0 : 0);
     await this.#learn(api, latest);
     // Another node behind the same URL may lack the change.
     if (!this.chain.epochs[latest]) await this.#learn(api, latest);
     if (!this.chain.epochs[latest]) throw new Problem("catching_up");
     await this.#fetchUnless(api, true, agrees);
     ensure(agrees(), "WrongEpoch", "the node's epoch is none of this chain's");
-  }
-
-  #noteNotice(epoch: number, blocksLeft: number): void {
-    this.#announcements.note(epoch, blocksLeft * this.chain.genesis.parameters.slot_ms);
   }
 
   get #trustedEpoch(): Epoch | undefined {
@@ -153,8 +138,6 @@ export class Epochs {
       const isOpen = proof.change.epoch > (this.#trustedEpoch?.number ?? 0);
       ensure(isOpen, "Untrusted", "the node's epoch changes do not lead to the trusted hash");
       extendChain(this.chain, proof);
-      this.#noteNotice(proof.change.epoch, boundaryAfter(this.chain, 1));
-      this.#announcements.fetched = proof.change.epoch;
       yield;
     }
   }

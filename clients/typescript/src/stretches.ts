@@ -82,9 +82,7 @@ export class Stretches {
       return isSame(outline(told.proof)) || isSame(await this.#fetch(api, header.height, told.proof));
     };
     if (await hearObjections(validators, source, vote, outages)) return;
-    // Only busy nodes stand in the way.
-    if (this.epochs.presumesInOffice(signers)) return;
-    // A long walk outlasts most busy spells.
+    // Only busy nodes stand in the way. A long walk outlasts most busy spells.
     const race = new Deadline(Infinity, source.signal);
     const api = validators.api(source.url, race.signal);
     const laterVote = async () => {

@@ -248,34 +248,3 @@ test("beside a busy node, hashes tell a true receipt of an earlier committee fro
   ]);
   assert.deepEqual(found, paid);
 });
-
-test("while a change is announced, a busy node is excused unless the change may have begun", async (context) => {
-  const announcing =
-    (status: object): Node =>
-    (url, request) => {
-      if (url.pathname === "/v1/epochs") return [200, { proofs: proofs.slice(0, 1), more: false }];
-      if (url.pathname !== "/v1/status") return nodeAt(PAID_AT)(url, request);
-      return [200, { chain_id: vectors.chain_id, height: PAID_AT, ...status }];
-    };
-  const pending = announcing({ boundary_height: PAID_AT + 10_000 });
-  const lookUp = async (other: Node, chain = fresh(), source = pending) => {
-    const later: Node = (url, request) => (/status|epochs/.test(url.pathname) ? other : busy)(url, request);
-    const [end, urls] = [
-      new AbortController(),
-      await Promise.all([source, later].map((it) => balancer(context, [it]))),
-    ];
-    const onFailure = (url: string, failure: Error) => url === urls[0] && end.abort(failure);
-    const found = await new Client(chain, urls, { patienceMs: 2_000, onFailure }).receipt(id, end.signal);
-    assert.deepEqual([found, chain.epochs.length], [receipt, 2]);
-  };
-  const onFile = fresh();
-  extendChain(onFile, proofs[0]);
-  await Promise.all([
-    lookUp(busy),
-    lookUp(pending),
-    assert.rejects(lookUp(announcing({ boundary_height: PAID_AT + 1 })), /too busy/),
-    assert.rejects(lookUp(announcing({ epoch: 1, epoch_hash: vectors.epochs[1].hash })), /too busy/),
-    assert.rejects(lookUp(busy, fresh(), announcing({ boundary_height: PAID_AT + 1 })), /too busy/),
-    assert.rejects(lookUp(busy, onFile), /too busy/),
-  ]);
-});

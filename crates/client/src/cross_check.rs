@@ -58,8 +58,7 @@ enum Reply<T> {
 
 impl CrossCheck<'_> {
     /// Unless the latest committee has certified the block, its `source` and the `others` that have it must outnumber those that
-    /// prove another or are too busy to say. If only the busy stand in the way, hashes can settle it, or they may be
-    /// excused while the change is only announced.
+    /// prove another or are too busy to say. If only the busy stand in the way, hashes can settle it.
     pub async fn run(
         &self,
         source: &Endpoint,
@@ -67,17 +66,10 @@ impl CrossCheck<'_> {
         proof: &FinalityProof,
     ) -> Result<(), Fault> {
         let (chain, certified) = (self.epochs.chain(), proof.descendants.last().unwrap_or(&proof.header));
-        let signers = chain.committee(certified.slot);
-        if signers.id() == chain.latest_epoch().committee.id() {
+        if chain.committee(certified.slot).id() == chain.latest_epoch().committee.id() {
             return Ok(());
         }
-        let vote = || async {
-            match self.vote(&others, proof.header).await {
-                Err(Fault::Unconfirmed) if self.epochs.presumes_in_office(signers) => Ok(()),
-                verdict => verdict,
-            }
-        };
-        let mut verdict = vote().await;
+        let mut verdict = self.vote(&others, proof.header).await;
         if verdict != Err(Fault::Unconfirmed) {
             return verdict;
         }
@@ -85,7 +77,7 @@ impl CrossCheck<'_> {
         let later_vote = async {
             while verdict == Err(Fault::Unconfirmed) {
                 sleep(self.timing.patience).await;
-                verdict = vote().await;
+                verdict = self.vote(&others, proof.header).await;
             }
             verdict
         };

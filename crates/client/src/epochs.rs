@@ -8,12 +8,11 @@ use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 use parking_lot::Mutex;
 use tidewater_api::Status;
 use tidewater_chain::{
-    Chain, Committee, EpochChangeProof, EpochError, EpochNumber, EpochsFileError, FinalityProof, Hash,
-    Height, ProofError, Slot, epoch_of,
+    Chain, EpochChangeProof, EpochError, EpochNumber, EpochsFileError, FinalityProof, Hash, Height,
+    ProofError, Slot, epoch_of,
 };
 use tokio::time::timeout;
 
-use crate::announcements::Announcements;
 use crate::location::Location;
 use crate::memory::{Memory, MemoryError};
 use crate::{Endpoint, Fault, Timing};
@@ -31,7 +30,6 @@ pub struct Epochs {
     memory: Option<Memory>,
     /// The first height of the latest epoch that is known to have begun.
     begun_at: AtomicU64,
-    announcements: Mutex<Announcements>,
     /// Each node is asked by one caller at a time, and none waits for another node.
     turns: Mutex<HashMap<Arc<Location>, Arc<tokio::sync::Mutex<()>>>>,
 }
@@ -39,8 +37,8 @@ pub struct Epochs {
 impl Epochs {
     /// Goes on from what `chain` knows.
     pub fn new(chain: Arc<Chain>) -> Self {
-        let (begun_at, announcements, turns) = Default::default();
-        Self { chain, trusted: None, memory: None, begun_at, announcements, turns }
+        let (begun_at, turns) = Default::default();
+        Self { chain, trusted: None, memory: None, begun_at, turns }
     }
 
     /// Takes only changes that lead to the epoch with this `hash`, which must have begun. Keys that were retired by then can
@@ -70,8 +68,6 @@ impl Epochs {
                 }
             }
         }
-        let last = self.chain.parse_epochs(file)?.len() as u64;
-        self.announcements.lock().fetched.take_if(|fetched| *fetched <= last);
         self.chain.read_epochs(file, self.unreached()).inspect_err(|_| self.keep_rival())
     }
 
@@ -105,14 +101,6 @@ impl Epochs {
         heights.fold(self.begun_at.load(Relaxed), Height::max)
     }
 
-    /// Whether the latest change replaces `signers`, and by all that nodes have said cannot have begun.
-    pub(crate) fn presumes_in_office(&self, signers: &Committee) -> bool {
-        let next = self.chain.latest_epoch();
-        self.least_height() < next.first_height
-            && self.chain.epoch_at_height(next.first_height - 1).committee.id() == signers.id()
-            && self.announcements.lock().is_pending(next.number.into())
-    }
-
     /// The block at `height` is proven final.
     pub(crate) fn on_final(&self, height: Height) {
         let epoch = self.chain.epoch_at_height(height);
@@ -135,7 +123,6 @@ impl Epochs {
 
     /// Sees that the epoch of `slot` is known. Even if the committee is the same, the parameters may not be.
     pub async fn cover_slot(&self, node: &Endpoint, slot: Slot) -> Result<(), Fault> {
-        self.note_notice(epoch_of(slot), 0);
         let is_known = self.learn(node, epoch_of(slot)).await?;
         is_known.then_some(()).ok_or(ProofError::UnknownEpoch.into())
     }
@@ -155,14 +142,9 @@ impl Epochs {
             ours.zip(status.epoch_hash).is_none_or(|(ours, theirs)| ours == theirs)
         };
         let latest = u64::from(status.epoch) + u64::from(status.boundary_height.is_some());
-        self.note_notice(latest, status.boundary_height.map_or(0, |last| last.saturating_sub(status.height)));
         self.learn(node, latest).await?.then_some(()).ok_or(Fault::CATCHING_UP)?;
         self.fetch_unless(node, true, agrees).await?;
         agrees().then_some(()).ok_or(Fault::Wrong("its epoch is none of this chain's"))
-    }
-
-    fn note_notice(&self, epoch: u64, blocks_left: Height) {
-        self.announcements.lock().note(epoch, self.chain.slot_time() * blocks_left.try_into().unwrap_or(0));
     }
 
     /// The epoch of the trusted hash, or else of the genesis. `None` until the chain has reached it.
@@ -234,11 +216,7 @@ impl Epochs {
             return Ok(());
         }
         match chain.extend(proof.clone()) {
-            Ok(_) => {
-                self.note_notice(number.into(), chain.activation_delay() + chain.snapshot_blocks());
-                self.announcements.lock().fetched = Some(number.into());
-                Ok(())
-            }
+            Ok(_) => Ok(()),
             Err(EpochError::Rival(_)) if self.trusted_epoch() >= Some(number) => Err(Fault::Untrusted),
             Err(EpochError::Rival(_)) => {
                 chain.note_rival(&proof);

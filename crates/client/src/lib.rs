@@ -38,7 +38,6 @@
 //! submitting in bulk, whose answers [`Receipts`] checks.
 
 mod ancestry;
-mod announcements;
 mod backoff;
 mod balances;
 mod batch;

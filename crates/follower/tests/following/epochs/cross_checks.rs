@@ -5,9 +5,9 @@ use std::sync::atomic::{AtomicUsize, Ordering::SeqCst};
 use std::time::Duration;
 
 use tidewater_api::Status;
-use tidewater_chain::testing::{TestChain, entry};
-use tidewater_chain::{Chain, Change, Genesis, Member, ProofError, Receipt, Transfer};
-use tidewater_client::{Client, Endpoint, Epochs, Error, Fault, Timing};
+use tidewater_chain::testing::entry;
+use tidewater_chain::{Change, Member, ProofError, Receipt, Transfer};
+use tidewater_client::{Client, Endpoint, Error, Fault, Timing};
 use tidewater_follower::{Config, Follower};
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::net::{TcpListener, TcpStream};
@@ -181,63 +181,12 @@ async fn a_forger_beside_a_busy_node_cannot_tie_its_block_to_the_true_chain() {
     );
 }
 
-/// Its boundary is minutes away.
-fn announced() -> Stage {
-    let test = TestChain::new(&[1; 5]);
-    let genesis = Genesis { protocol: 2, ..test.chain.genesis().clone() };
-    let stage = Stage::on(TestChain { chain: Chain::reopen(genesis).unwrap().into(), ..test }, 3);
-    stage.world.reconfigure(Change::Admit(Member { stake: 1, entry: entry(5) }));
-    stage
-}
-
-fn uninformed(epochs: Arc<Epochs>, nodes: Vec<Endpoint>) -> Client {
-    let (patience, long) = (Duration::from_secs(2), Duration::from_secs(120));
-    Client::with_epochs(epochs, nodes).with_timing(Timing { patience, request: long, submit: long })
-}
-
-#[tokio::test(flavor = "multi_thread", worker_threads = 1)]
-async fn one_busy_node_of_two_does_not_withhold_a_block_while_a_change_is_announced() {
-    let mut stage = announced();
-    stage.grow(20);
-    let nodes = beside_a_busy_node(&stage, Conduct::Honest).await;
-    let config = Config { sources: nodes.clone(), ..stage.config(&[]).await };
-    stage.follower = Some(Follower::start(config).unwrap());
-    let epochs = Arc::new(fresh(&stage));
-    epochs.fetch(&nodes[0]).await.unwrap();
-    let mut proof = stage.world.block(4).unwrap().proof;
-    assert_eq!(uninformed(epochs, nodes.clone()).complete(&nodes[0], &mut proof).await, Ok(()));
-    stage.grow(1);
-    stage.status_when("it has the chain", |it| it.height == stage.world.height()).await;
-}
-
-#[tokio::test]
-async fn a_busy_node_is_excused_only_until_the_least_notice_of_a_change_has_run_out() {
-    let stage = announced();
-    let nodes = beside_a_busy_node(&stage, Conduct::Honest).await;
-    let status = nodes[0].status().await.unwrap();
-    let ahead = |blocks| Status { boundary_height: Some(status.height + blocks), ..status.clone() };
-    let begun = Status { epoch: 1, epoch_hash: None, boundary_height: None, ..status.clone() };
-    let verdict_after = async |said: Vec<Status>| {
-        let (epochs, mut proof) = (Arc::new(fresh(&stage)), stage.world.block(4).unwrap().proof);
-        epochs.fetch(&nodes[0]).await.unwrap();
-        for status in said {
-            epochs.on_status(&nodes[0], &status).await.unwrap();
-        }
-        uninformed(epochs, nodes.clone()).complete(&nodes[0], &mut proof).await
-    };
-    let verdicts = tokio::join!(
-        verdict_after(vec![ahead(10_000)]),
-        verdict_after(vec![ahead(1), ahead(10_000)]),
-        verdict_after(vec![begun, ahead(10_000)])
-    );
-    assert_eq!(verdicts, (Ok(()), Err(Fault::Unconfirmed), Err(Fault::Unconfirmed)));
-}
-
-/// A file may be of any age. Retired keys that replay the time of the announcement look the same, and can give it any date.
+/// Retired keys that replay the time of the announcement look the same, and can give it any date.
 #[tokio::test]
 #[should_panic(expected = "the busy node withholds it")]
-async fn one_busy_node_of_two_does_not_withhold_a_block_from_a_reader_with_the_announcement_on_file() {
-    let stage = announced();
+async fn one_busy_node_of_two_does_not_withhold_a_block_while_a_change_is_announced() {
+    let stage = founded();
+    stage.world.reconfigure(Change::Admit(Member { stake: 1, entry: entry(5) }));
     let nodes = beside_a_busy_node(&stage, Conduct::Honest).await;
     let mut proof = stage.world.block(4).unwrap().proof;
     let verdict = informed(&stage, nodes.clone(), 3_000).complete(&nodes[0], &mut proof).await;
