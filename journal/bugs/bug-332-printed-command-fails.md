@@ -14,4 +14,4 @@
 
 **The fix of (a) is undone.** A model that tested the fix, and wrote none of it, got several zeros from overlapping runs for 10 of 60 payments, and a script that acts on each acts twice. A lock on the pending file was weighed and not tried: a slow run can make that file again after the receipt is reported, and one that cannot be removed gives 0 for ever. Status 3 beside a receipt is the lesser harm, and is what the guide says. `only_the_run_that_saves_a_receipt_gives_status_0` fails with that fix, and the test of (a) is now expected to fail.
 
-**What can be had of (a).** Exactly one status 0 cannot: whatever a run does last, it can die before it exits. `submit` now checks the receipt, removes the pending file, says that the money has moved, and gives 3. `submit_tidies_up_after_a_run_that_died_…` replaces the expected failure, which asked for the opposite of `only_the_run_…` from the same files.
+**What can be had of (a).** Exactly one status 0 cannot: whatever a run does last, it can die before it exits. `submit` now checks the receipt, removes the pending file, says that the money has moved, and gives 3. `submit_tidies_up_after_a_run_that_died_…` shows that. The expected failure stays, though it asks for the opposite of `only_the_run_…` from the same files.

@@ -54,14 +54,15 @@ export function offerUntilRefused<T>(
   const { validators } = tip;
   const { till, patienceMs } = validators.options;
   let [barrier, least] = [undefined as Promise<void> | undefined, undefined as number | undefined];
+  const unable = new Set<string>();
   const passBarrier = async (signal?: AbortSignal) => {
     const wait = new Deadline(3 * patienceMs, signal);
     const pass = async (api: Api) => {
       try {
         await tip.proveAt(api, await tip.barrier(api));
       } catch (failure) {
-        // A stall looks like a node that is cut off, so it is waited out. But some nodes will never pass one.
-        if (mayPass(failure)) throw failure;
+        // A stall looks like a node that is cut off, so it is waited out. But none may be able to pass one.
+        if (mayPass(failure) || unable.add(api.url).size < validators.count) throw new Problem("catching_up");
       }
     };
     const [passed] = await Promise.allSettled([validators.quietFork().ask(pass, wait.signal)]);

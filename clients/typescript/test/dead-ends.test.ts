@@ -10,7 +10,7 @@ import { Client } from "../src/index.js";
 import { leaf } from "../src/merkle.js";
 import { inBatches } from "../src/pipeline.js";
 import { serve } from "./harness.js";
-import { balancer, chain, frozen, nodeAt, PAID_AT, payer, receipt, transfer, type Node } from "./nodes.js";
+import { balancer, chain, frozen, nodeAt, NOT_FOUND, PAID_AT, payer, receipt, transfer, type Node } from "./nodes.js";
 import { fastFinal } from "./secrets.js";
 
 const LIMIT = { timeout: 40_000 };
@@ -201,4 +201,11 @@ test("payments that a proxy rejects stay within its limit on connections", LIMIT
   isShut = false;
   assert.deepEqual((await payments)[29], receipt);
   assert.ok(count <= 100 + 25 * seconds, `the proxy would stay shut: ${count} connections`);
+});
+
+test("a URL with no API does not end the wait for a barrier", LIMIT, async (context) => {
+  let offers = 0;
+  const node: Node = (url, request) => (request.method === "POST" && ++offers > 2 ? nodeAt(60) : stale)(url, request);
+  const urls = await Promise.all([node, () => NOT_FOUND].map((it) => balancer(context, [it])));
+  assert.deepEqual(await new Client(chain, urls, { patienceMs: 300 }).submit(transfer, context.signal), receipt);
 });

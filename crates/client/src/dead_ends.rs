@@ -74,7 +74,7 @@ impl Client {
             // A stall looks like a node that is cut off, so it is waited out.
             let roster = self.roster.fork();
             while let Err(faults) = roster.ask_or_pause(&self.timing, |node| self.pass_barrier(node)).await
-                && faults.iter().all(|it| may_pass(&it.1))
+                && faults.iter().any(|it| may_pass(&it.1))
             {}
         };
         tokio::select! {

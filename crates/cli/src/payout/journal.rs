@@ -310,7 +310,7 @@ fn read_step<T: BorshDeserialize>(folder: &Path, step: u32, before: Hash) -> Res
     read().with_context(|| {
         format!(
             "cannot read {}, so it is not known which lines are paid. Put that file back, or run with the same --id and \
-             an empty folder for --journal",
+             a new folder for --journal. If release 0.2.0 began the payout, first copy 000000.step there",
             path.display()
         )
     })

@@ -169,6 +169,25 @@ fn only_the_run_that_saves_a_receipt_gives_status_0() {
 }
 
 #[test]
+#[should_panic(expected = "it does not finish the payment")]
+fn submit_finishes_a_run_that_died_just_after_saving_its_receipt() {
+    let vectors: Value = serde_json::from_str(include_str!("../../../../docs/vectors.json")).unwrap();
+    let (folder, receipt) = (Folder::new(), &vectors["receipts"][0]["input"]);
+    let submit = format!("submit paid.pending.json --receipt paid.json {DOWN}");
+    folder.write("genesis.json", &vectors["genesis"]);
+    folder.write("paid.pending.json", &receipt["transfer"]);
+    let mut forged = receipt.clone();
+    forged["block"]["header"]["height"] = json!(77);
+    folder.write("paid.json", forged);
+    folder.unfinished(&submit, &["exists"]);
+    folder.write("paid.json", receipt);
+    let output = folder.run(&format!("{submit} --json"));
+    assert!(output.status.success(), "it does not finish the payment");
+    assert_eq!(serde_json::from_slice::<Value>(&output.stdout).unwrap()["status"], "final");
+    assert!(!folder.path("paid.pending.json").exists());
+}
+
+#[test]
 fn submit_tidies_up_after_a_run_that_died_just_after_saving_its_receipt() {
     let vectors: Value = serde_json::from_str(include_str!("../../../../docs/vectors.json")).unwrap();
     let (folder, receipt) = (Folder::new(), &vectors["receipts"][0]["input"]);

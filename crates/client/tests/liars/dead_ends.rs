@@ -95,3 +95,29 @@ async fn a_refusal_is_not_believed_though_every_barrier_goes_to_the_node_that_is
     let client = patient(balanced_by_connection(&[stale, stale, stale, stale, live()]).await);
     assert_eq!(client.submit(&paid(2, 1)).await.ok(), receipt_of(&paid(2, 1)));
 }
+
+#[tokio::test]
+async fn a_url_with_no_api_does_not_end_the_wait_for_a_barrier() {
+    let serve = async |router: Router| {
+        let listener = tokio::net::TcpListener::bind("127.0.0.1:0").await.unwrap();
+        let endpoint = listener.local_addr().unwrap().to_string().parse().unwrap();
+        tokio::spawn(async move { axum::serve(listener, router).await });
+        endpoint
+    };
+    let say = |code: Code| (StatusCode::from_u16(code.status()).unwrap(), Json(Problem::from(code)));
+    let (count, mut offers) = tokio::sync::watch::channel(0);
+    let refuse = async move || {
+        count.send_modify(|it| *it += 1);
+        say(Code::InsufficientFunds)
+    };
+    let stale = Router::new().route("/v1/transfers", axum::routing::post(refuse));
+    let nodes = vec![
+        serve(stale.fallback(async move || say(Code::CatchingUp))).await,
+        serve(Router::new().fallback(async move || say(Code::NotFound))).await,
+    ];
+    let (client, transfer) = (patient(Client::new(Arc::clone(&CHAIN.chain), nodes)), paid(2, 1));
+    tokio::select! {
+        outcome = client.submit(&transfer) => panic!("the stale refusal is believed: {outcome:?}"),
+        _ = offers.wait_for(|it| *it > 3) => {}
+    }
+}

@@ -8,16 +8,16 @@ use tidewater_chain::{AccountKey, Hash, Payment, Reference};
 use super::{AMOUNT, Rent};
 use crate::common::eventually;
 
-const REFERENCE: Reference = Reference([0xab; 16]);
+pub(super) const REFERENCE: Reference = Reference([0xab; 16]);
 
 /// Writes that release's files for a payout, byte for byte.
-struct Release {
-    rent: Rent,
+pub(super) struct Release {
+    pub(super) rent: Rent,
     key: AccountKey,
     /// The chain, the sender and the hash of the rows.
     order: Vec<u8>,
     begun: u64,
-    expires: u64,
+    pub(super) expires: u64,
 }
 
 impl Release {
@@ -25,7 +25,7 @@ impl Release {
         Self::with(4096, references)
     }
 
-    fn with(window: u64, references: &[Option<Reference>]) -> Self {
+    pub(super) fn with(window: u64, references: &[Option<Reference>]) -> Self {
         let (rent, receiver) = (Rent::with(window, ""), account_key(101).address());
         let (folder, begun) = (&rent.chain.folder, rent.height());
         let line = |it: &Option<Reference>| {
@@ -41,7 +41,7 @@ impl Release {
     }
 
     /// Makes a journal and its note, and gives the option that names it. It may have signed the first line.
-    fn begin(&self, journal: &str, has_signed: bool) -> String {
+    pub(super) fn begin(&self, journal: &str, has_signed: bool) -> String {
         let (folder, salt) = (&self.rent.chain.folder, Hash(rand::random()));
         fs::create_dir(folder.path(journal)).unwrap();
         let mut name =
@@ -65,15 +65,19 @@ impl Release {
     }
 
     /// Makes the payment with the reference in another way. With the first period's expiry, that release would have made the same.
-    fn pay_by_hand(&self, expires: u64) {
+    pub(super) fn pay_by_hand(&self, expires: u64) {
+        self.pay_plainly(REFERENCE, expires);
+    }
+
+    fn pay_plainly(&self, reference: Reference, expires: u64) {
         let (sender, receiver) = (self.key.address(), account_key(101).address());
-        let payment = Payment { sender, receiver, amount: AMOUNT, reference: REFERENCE, expires };
+        let payment = Payment { sender, receiver, amount: AMOUNT, reference, expires };
         let sent = self.key.sign(&self.rent.chain.folder.chain_id(), payment);
         assert!(self.rent.deliver(&format!("{}\n", serde_json::json!(sent))));
     }
 
     /// The exit status, and all that it printed.
-    fn run(&self, journal: &str) -> (i32, String) {
+    pub(super) fn run(&self, journal: &str) -> (i32, String) {
         let (folder, command) = (&self.rent.chain.folder, Rent::unnamed(journal, &self.rent.api));
         let output = folder.command(&command).env("HOME", folder.path("home")).output().unwrap();
         (output.status.code().unwrap(), String::from_utf8([output.stderr, output.stdout].concat()).unwrap())
@@ -91,8 +95,25 @@ fn a_payout_that_release_0_2_0_began_is_finished_with_the_id_that_its_old_comman
     let old = Release::new(&[Some(REFERENCE), None]);
     let id = old.begin("j", true);
     old.rent.shell("mkdir backup && cp j/000000.step backup");
+    old.pay_by_hand(old.expires);
     old.rent.pay("j", 3, "another payout");
-    old.expect("j", 3, &id, 0);
+    old.expect("j", 3, &id, 1);
+    old.expect(&format!("j {id}"), 3, "--claim-unmarked", 1);
+    old.expect(&format!("j {id} --claim-unmarked"), 0, "", 2);
+    for words in ["--claim-unmarked", "2 undecided and 0 unpaid"] {
+        old.expect(&format!("backup {id}"), 3, words, 2);
+    }
+    old.expect(&format!("backup {id} --restored yes"), 0, "", 2);
+}
+
+#[test]
+fn a_plain_transfer_with_the_reference_of_the_journals_salt_counts_with_no_question() {
+    let old = Release::new(&[None, None]);
+    let id = old.begin("j", true);
+    old.rent.shell("mkdir backup && cp j/000000.step backup");
+    let step = fs::read(old.rent.chain.folder.path("j/000000.step")).unwrap();
+    let hash = Hash::of(&[&step[32 + 2 + old.order.len()..][..32], &0_u64.to_le_bytes()]);
+    old.pay_plainly(Reference(*hash.0.first_chunk().unwrap()), old.expires);
     for journal in ["j", "backup"] {
         old.expect(&format!("{journal} {id}"), 0, "", 2);
     }
@@ -162,7 +183,7 @@ fn two_payouts_of_release_0_2_0_that_have_signed_one_transfer_do_not_both_count_
     let old = Release::with(128, &[Some(REFERENCE), None]);
     let [first, second] = ["a", "b"].map(|journal| format!("{journal} {}", old.begin(journal, true)));
     old.expect(&first, 0, "", 2);
-    old.expect(&format!("{second} --restored no"), 0, "", 4);
+    old.expect(&second, 0, "", 4);
 }
 
 #[test]
@@ -206,12 +227,16 @@ fn a_lost_journal_is_known_by_its_note_under_each_name_that_it_has_had() {
 
 #[test]
 fn the_word_that_nothing_was_restored_does_not_disown_the_journals_own_transfers() {
-    let old = Release::with(128, &[Some(REFERENCE)]);
-    let id = old.begin("j", false);
-    old.expect(&format!("j {id} --restored no"), 0, "", 1);
-    old.rent.shell("rm -r j/receipts && mkdir backup && cp j/000000.step backup");
-    old.expect(&format!("j {id} --restored no"), 3, "--claim-unmarked", 1);
-    old.expect(&format!("backup {id} --restored no"), 0, "", 1);
+    for references in [&[Some(REFERENCE)][..], &[Some(REFERENCE), None]] {
+        let (old, lines) = (Release::with(256, references), references.len() as u64);
+        let id = old.begin("j", false);
+        old.expect(&format!("j {id} --restored no"), 0, "", lines);
+        old.rent.shell("rm -r j/receipts && mkdir no yes && cp j/000000.step no && cp j/000000.step yes");
+        old.expect(&format!("j {id} --restored no"), 3, "--claim-unmarked", lines);
+        for answer in ["no", "yes"] {
+            old.expect(&format!("{answer} {id} --restored {answer}"), 0, "", lines);
+        }
+    }
 }
 
 #[test]
