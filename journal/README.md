@@ -563,6 +563,7 @@ The first 47 are numbered by their harm, worst first. Those that are still open 
 - [350. Advice that left a validator down](bugs/bug-350-advice-that-left-a-validator-down.md)
 - [360. Forecasts blamed the validator for leaders who were skipped while cut off](bugs/bug-360-forecast-misdates-skips.md)
 - [361. A validator voted for a window after its fence, and did not attest](bugs/bug-361-no-word-after-a-fence.md)
+- [362. Behind short queues, a missed block never arrives](bugs/bug-362-short-queues.md)
 - [365. `--restored yes` paid a line again that had been paid by hand](bugs/bug-365-hand-payment-skipped.md)
 - [366. TypeScript's retries shut a merchant out of the proxy](bugs/bug-366-typescript-shut-out.md)
 - [367. `submit` gave no receipt for a transfer to an address with no key](bugs/bug-367-no-receipt-for-no-key.md)

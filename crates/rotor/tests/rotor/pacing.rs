@@ -24,7 +24,7 @@ struct Lines {
     detour_ms: f64,
 }
 
-/// What our machine does to datagrams, however few they are.
+/// What machines do to datagrams. Ours does it however few they are.
 #[derive(Debug, Default, Clone, Copy)]
 struct Machine {
     /// The share of our requests that it drops.
@@ -33,6 +33,8 @@ struct Machine {
     deaf_ms: u64,
     /// In every 500 ms it stands still for so long.
     paused_ms: u64,
+    /// Each source's uplink drops what would wait longer.
+    source_queue_ms: Option<f64>,
 }
 
 #[derive(Debug, Default)]
@@ -83,6 +85,9 @@ fn fetch_on(machine: Machine, sources: usize, lines: Lines, count: u64) -> Repor
             fetcher.on_round_trip(to, Duration::from_millis(ROUND_TRIP_MS as u64));
             for reply in request.answer(&blocks[&request.block()]) {
                 let free_at = &mut free_at[usize::from(to)];
+                if machine.source_queue_ms.is_some_and(|most| *free_at > now as f64 + most) {
+                    continue;
+                }
                 *free_at = free_at.max(now as f64) + (lines.of)(to);
                 report.waste += 1.0 / (count * 25 * 33) as f64;
                 on_wire
@@ -149,7 +154,27 @@ fn a_way_that_has_become_longer_is_not_taken_for_a_queue_for_ever() {
 fn a_machine_that_drops_datagrams_at_any_pace_does_not_stay_at_the_least_window() {
     for (unsent, paused_ms, most_ms) in [(0.2, 0, 15_000), (0.3, 300, 25_000)] {
         let lines = Lines { ours: 0.05, of: |_| 0.02, hiccup_ms: 400.0, detour_ms: 0.0 };
-        let report = fetch_on(Machine { unsent, deaf_ms: 80, paused_ms }, SOURCES, lines, 20);
+        let report =
+            fetch_on(Machine { unsent, deaf_ms: 80, paused_ms, source_queue_ms: None }, SOURCES, lines, 20);
         assert!(report.took_ms < most_ms && report.waste < 1.5, "{report:?}");
     }
+}
+
+/// On uplinks of 3 Mbit/s. One alone would carry the block in 3 s.
+fn fetch_through_queues_of(ms: f64) -> Report {
+    let lines = Lines { ours: 0.01, of: |_| 3.6, hiccup_ms: 0.0, detour_ms: 0.0 };
+    fetch_on(Machine { source_queue_ms: Some(ms), ..Machine::default() }, 7, lines, 1)
+}
+
+#[test]
+fn a_block_is_fetched_through_queues_that_hold_most_of_a_segment() {
+    let report = fetch_through_queues_of(100.0);
+    assert!(report.took_ms < 6_000, "{report:?}");
+}
+
+/// A known issue: a segment leaves in one burst.
+#[test]
+#[should_panic(expected = "1 blocks are lacking after a minute")]
+fn a_block_is_fetched_through_queues_that_drop_most_of_a_segment() {
+    fetch_through_queues_of(10.0);
 }
