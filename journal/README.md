@@ -576,3 +576,4 @@ The first 47 are numbered by their harm, worst first. Those that are still open 
 - [380. A small disk filled with blocks that had been dropped](bugs/bug-380-room-comes-back-late.md)
 - [385. `submitMany` let a saved batch expire if its source awaited](bugs/bug-385-slow-source-expires.md)
 - [386. A source that was behind cost a follower a slot for each block](bugs/bug-386-stale-source-costs-slots.md)
+- [387. Several `submit_many` at one address are shut out of the proxy in a stall](bugs/bug-387-batches-shut-out-in-a-stall.md)

@@ -6,9 +6,9 @@
 
 **The fix.** Only a node that has begun to answer counts as holding a batch. Nothing is signed without room, since [287](bug-287-expired-in-our-queues.md).
 
-**Small batches.** A declined batch keeps its place until a silent node is given up, or at a till until it expires. Since [385](bug-385-slow-source-expires.md), Rust and Python count room in transfers, and their 24 batches last a slow source 14 s. `declined_transfers_at_a_till_…` was expected to fail, and now passes.
+**Small batches.** A declined batch keeps its place until a silent node is given up, or at a till until it expires. Since [385](bug-385-slow-source-expires.md), batches fill for up to a slot, so the short burst of `declined_transfers_at_a_till_…` passes. More batches were tried there, and undone.
 
-**What is left.** Full batches that each have a declined transfer still take all the room, and in TypeScript any four do. To merge what is left of batches was not built. `full_batches_with_declined_transfers_…` is expected to fail.
+**What is left.** Eight batches that each have a declined transfer still take all the room, and in TypeScript four do. To merge what is left of batches was not built. `full_batches_with_declined_transfers_…` is expected to fail.
 
 **The test.** `a_paused_node_does_not_keep_a_declined_batch_…` failed before.
 

@@ -15,16 +15,12 @@ const GATHERING_MS = 500;
 const LINGER_MS = GATHERING_MS / (BATCHES_IN_FLIGHT - 1);
 
 /** A malformed one is refused later, in its turn. */
-const copyOf = (transfer: Transfer): Transfer => attempt(() => Transfer.read(transfer)) ?? transfer;
-
-function withOriginal(outcome: Outcome, transfer: Transfer): Outcome {
-  const isUnchanged = attempt(() => copyOf(transfer).signature === outcome.transfer.signature);
-  return isUnchanged ? { ...outcome, transfer } : outcome;
-}
+const copyOf = (transfer: Transfer): Transfer =>
+  attempt(() => Transfer.read(transfer)) ?? attempt(() => structuredClone(transfer)) ?? ({} as Transfer);
 
 /**
  * Gives `settle` the transfers in batches, a few at once, and reads more only as there is room.
- * It gets copies, for a source may fill one object again. Each outcome has the source's own, unless that has changed.
+ * It gets copies, for a source may fill one object again.
  */
 export async function* inBatches(
   transfers: Iterable<Transfer> | AsyncIterable<Transfer>,
@@ -46,18 +42,16 @@ export async function* inBatches(
       (resolve) => (timer = setTimeout(resolve, LINGER_MS * running.length, undefined)),
     );
     const [batch, pause] = [[] as Transfer[], sleep(0)];
-    const copies: Transfer[] = [];
     const end = performance.now() + GATHERING_MS;
     let item: IteratorResult<Transfer> | undefined;
     do {
       item = await Promise.race([pull(), due]);
       if (!item || item.done) break;
-      batch.push(item.value);
-      copies.push(copyOf(item.value));
+      batch.push(copyOf(item.value));
       next = undefined;
     } while (batch.length < most && performance.now() < end && !signal.aborted);
     clearTimeout(timer);
-    const settled = settle(copies).then((outcomes) => outcomes.map((it, place) => withOriginal(it, batch[place]!)));
+    const settled = settle(batch);
     // It is awaited in its turn.
     settled.catch(() => {});
     running.push(settled);

@@ -118,18 +118,20 @@ test("a transfer that its source has begun is sent though the room has gone sinc
   assert.equal(node.transfers, 7);
 });
 
-test("a source that fills one object again gets each transfer's own receipt", LIMIT, async (context) => {
+test("a source that fills one object again gets each transfer's own outcome", LIMIT, async (context) => {
   const [row, amounts] = [numbered(9), [] as unknown[]];
   function* source() {
-    for (const number of [1, 2, 3]) yield Object.assign(row, numbered(number));
+    for (const signed of [numbered(1), { ...numbered(2), signature: "none" }, numbered(3)])
+      yield Object.assign(row, signed);
   }
   for await (const it of new Client(chain, [(await payingAll(context)).url]).submitMany(source(), context.signal)) {
-    amounts.push([it.transfer.payment.amount, it.receipt?.transfer.payment.amount, it.transfer === row]);
+    Object.assign(row, numbered(9));
+    amounts.push([it.transfer.payment.amount, it.receipt?.transfer.payment.amount]);
   }
   assert.deepEqual(amounts, [
-    ["1", "1", false],
-    ["2", "2", false],
-    ["3", "3", true],
+    ["1", "1"],
+    ["2", undefined],
+    ["3", "3"],
   ]);
 });
 

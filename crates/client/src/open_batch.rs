@@ -46,6 +46,10 @@ impl OpenBatch {
         !self.contents.borrow().is_closed
     }
 
+    pub(crate) fn is_due(&self) -> bool {
+        Instant::now() >= self.leaves_at
+    }
+
     /// No more will come.
     pub fn close(&self) {
         self.contents.send_modify(|contents| contents.is_closed = true);

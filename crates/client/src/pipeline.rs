@@ -1,4 +1,4 @@
-//! Cuts a stream of transfers into batches. A signed transfer is running out of time, so none waits here for over three slots.
+//! Cuts a stream of transfers into batches. A signed transfer is running out of time, so none waits here for over a slot.
 
 use std::task::{Context, Poll, ready};
 use std::time::{Duration, Instant};
@@ -11,9 +11,6 @@ use crate::{BATCH_TRANSFERS, BATCHES_IN_FLIGHT, Client, Error, OpenBatch};
 
 /// A source that signs slowly, and never yields, holds back what it has given for only so long.
 const GATHERING_TIME: Duration = Duration::from_millis(250);
-
-/// Small batches do not fill the room, but each takes a connection. So many have lingered for 34 slots in all.
-const MOST_BATCHES: usize = 3 * BATCHES_IN_FLIGHT;
 
 impl Client {
     /// [`Self::submit`] for any number of transfers, in bounded memory. Each comes back with its outcome, in no fixed order.
@@ -49,6 +46,8 @@ impl Client {
                         }
                     }
                     begun.into_iter().for_each(|batch| _ = running.spawn(batch));
+                    // On one thread, its own task cannot close it while the source blocks.
+                    open.take_if(|batch| batch.is_due()).inspect(OpenBatch::close);
                 }
                 if let Some(outcome) = outcomes.next() {
                     return Poll::Ready(Some(outcome));
@@ -66,7 +65,7 @@ impl Client {
 
     /// How many more transfers to read from a source, up to a batch, beside the `batches` that have left and all unsettled `transfers`.
     pub fn room(&self, batches: usize, transfers: usize) -> usize {
-        let batch = if batches < MOST_BATCHES { self.batch_transfers() } else { 0 };
+        let batch = if batches < BATCHES_IN_FLIGHT { self.batch_transfers() } else { 0 };
         (batch * BATCHES_IN_FLIGHT).saturating_sub(transfers).min(batch)
     }
 

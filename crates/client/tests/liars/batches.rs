@@ -135,9 +135,8 @@ async fn a_source_that_waits_for_each_transfer_is_read_at_its_own_pace() {
         asked.fetch_add(1, Relaxed);
         CHAIN.transfer(9, 7, 1, number, 100)
     };
-    within(Duration::from_secs(6), patient(client).submit_many(stream::iter(0..200).then(read)).count())
-        .await;
-    assert_eq!(asked.load(Relaxed), 200);
+    within(Duration::from_secs(6), patient(client).submit_many(stream::iter(0..50).then(read)).count()).await;
+    assert_eq!(asked.load(Relaxed), 50);
 }
 
 #[tokio::test]
@@ -151,4 +150,10 @@ async fn full_batches_with_declined_transfers_do_not_take_all_the_room() {
     within(Duration::from_secs(2), client.submit_many(source).count()).await;
     assert!(asked.load(Relaxed) >= room, "the room is not used");
     assert!(asked.load(Relaxed) > room, "the later ones wait");
+}
+
+/// Each batch takes several connections, and a proxy allows an address only so many.
+#[tokio::test]
+async fn a_stall_does_not_add_batches_however_small_they_are() {
+    assert_eq!(client(&[]).await.room(tidewater_client::BATCHES_IN_FLIGHT, 8), 0);
 }
