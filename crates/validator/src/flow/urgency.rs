@@ -61,6 +61,7 @@ pub(super) struct UrgentLimit {
     carried: usize,
     suspension: Duration,
     suspended_until: Time,
+    overflows_until: Time,
 }
 
 impl UrgentLimit {
@@ -70,27 +71,31 @@ impl UrgentLimit {
             carried: last_block as usize,
             suspension: Duration::ZERO,
             suspended_until: Time::ZERO,
+            overflows_until: Time::ZERO,
         }
     }
 
     pub(super) fn on_final(&mut self, transfers: u32) {
-        self.carried = (self.carried - self.carried / FADING_ONE_IN).max(transfers as usize);
+        self.carried -= self.carried / FADING_ONE_IN;
+        self.on_carried(transfers as usize);
+    }
+
+    pub(super) fn on_carried(&mut self, transfers: usize) {
+        self.carried = self.carried.max(transfers);
     }
 
     /// A window was skipped, and the size of its blocks may be why.
     pub(super) fn on_overshoot(&mut self, now: Time) {
         let longest = self.window * LONGEST_SUSPENSION_WINDOWS;
         let last = if now < self.suspended_until + longest { self.suspension } else { Duration::ZERO };
-        self.suspend(now, (last * BACKOFF).clamp(self.window, longest));
+        let is_confirmed = now < self.overflows_until;
+        self.suspension = if is_confirmed { longest } else { (last * BACKOFF).clamp(self.window, longest) };
+        (self.suspended_until, self.carried) = (now + self.suspension, 0);
     }
 
-    /// The links drop or hold up large blocks. To go on would cost the next leader its window too.
+    /// The links drop or hold up large blocks. A fault does that too, so it lasts only if a window is then lost.
     pub(super) fn on_overflow(&mut self, now: Time) {
-        self.suspend(now, self.window * LONGEST_SUSPENSION_WINDOWS);
-    }
-
-    fn suspend(&mut self, now: Time, span: Duration) {
-        (self.suspension, self.suspended_until, self.carried) = (span, now + span, 0);
+        (self.overflows_until, self.carried) = (now + self.window, 0);
     }
 
     /// The chain stands because validators are away, which may also be what lost those windows.
@@ -100,6 +105,10 @@ impl UrgentLimit {
 
     /// It is zero while it is suspended.
     pub(super) fn at(&self, now: Time) -> usize {
-        if now < self.suspended_until { 0 } else { (2 * self.carried).max(LEAST_URGENT_LIMIT) }
+        if now < self.suspended_until.max(self.overflows_until) {
+            0
+        } else {
+            (2 * self.carried).max(LEAST_URGENT_LIMIT)
+        }
     }
 }
