@@ -57,10 +57,13 @@ impl Outlook<'_> {
         self.votor.votes_of(voter, slot).iter().any(|signed| signed.vote == Vote::Skip(slot))
     }
 
+    pub(super) fn is_notarized(self, slot: Slot) -> bool {
+        self.votor.certificates(slot).any(|it| matches!(it.claim, Claim::Notar(_)))
+    }
+
     /// Whether a block is notarized in `slot`, and nobody at all has voted to skip that.
     pub(super) fn is_unopposed(self, slot: Slot) -> bool {
-        self.votor.certificates(slot).any(|it| matches!(it.claim, Claim::Notar(_)))
-            && self.votor.skip_stake(slot) == 0
+        self.is_notarized(slot) && self.votor.skip_stake(slot) == 0
     }
 
     /// Whether an earlier block of its window has needed fallback votes, and an honest validator will not vote in `slot`. A
