@@ -300,8 +300,8 @@ fn the_backlog_of_longer_stalls_in_a_row_does_not_expire() {
 #[test]
 #[should_panic(expected = "transfers expired")]
 fn a_backlog_that_is_too_much_for_the_line_does_not_expire() {
-    let Forecast { unanswered, .. } = play(long_stall(20.0), 10, 2).unwrap();
-    assert!(unanswered <= 6_000, "far worse than is known: {unanswered}");
+    let Forecast { unanswered, .. } = play(long_stall(30.0), 10, 2).unwrap();
+    assert!(unanswered <= 7_000, "far worse than is known: {unanswered}");
     assert!(unanswered == 0, "{unanswered} transfers expired");
 }
 

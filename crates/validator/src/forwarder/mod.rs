@@ -204,8 +204,8 @@ impl Forwarder {
             self.outbox.usual_per_block(),
             RISE_BLOCKS * cx.network_capacity.min(cx.full_block()) / self.validators,
         );
-        // A backlog that is about to expire cannot wait to earn its credit.
-        let urgent = (RISE_BLOCKS * self.urgent_limit(cx) / self.validators).min(self.courier.unsent());
+        // A backlog that is about to expire cannot wait to earn its credit. More than a block would bury a thin line.
+        let urgent = (self.urgent_limit(cx) / self.validators).min(self.courier.unsent());
         let credit = inflow.clamp(usual, usual + steepest_rise).max(urgent) + TRANSFERS_PER_MESSAGE;
         // Nothing is unanswered when we lead ourselves, so little credit would only cut a backlog into crumbs.
         let leader = cx.leader(window);
