@@ -30,11 +30,15 @@ fn assert_within_two_seconds(what: &str, ms: u64) {
 
 #[test]
 #[should_panic(expected = "were final in one round")]
-fn the_blocks_that_begin_an_overload_are_final_in_one_round() {
-    let load = [(8.0, 900.0), (4.0, 6000.0), (4.0, 300.0)].map(|(seconds, rate)| Step { seconds, rate });
-    let scenario = Scenario { load: load.to_vec(), drain_seconds: 1.0, ..scenario("burst-shared.toml") };
+fn the_blocks_that_begin_an_overload_of_each_uplink_are_final_in_one_round() {
+    let load = [(10.0, 1200.0), (6.0, 6000.0), (6.0, 300.0)].map(|(seconds, rate)| Step { seconds, rate });
+    let forecast =
+        Some(Machines { machine_mbit: Some(10), machine_queue_ms: Some(100), ..Machines::default() });
+    let scenario =
+        Scenario { load: load.to_vec(), drain_seconds: 1.0, forecast, ..scenario("burst-shared.toml") };
     for forecast in forecasts(scenario) {
         let percent = forecast.figures["one_round_percent"].as_f64().unwrap();
+        assert!(percent >= 80.0, "far worse than is known: {percent}%");
         assert!(percent >= 100.0, "only {percent}% of the blocks were final in one round");
     }
 }
