@@ -1,11 +1,12 @@
-//! Lets a backlog that is about to expire pass the congestion limit, until that costs a window.
+//! Lets an outage's backlog that is about to expire pass the congestion limit, until that costs a window.
 //!
 //! A transfer's life is counted in blocks. A block that is too small spends it, and one that is too large is skipped, and
 //! spends none. So such a backlog is not held back by estimates, which any fault can lower, but only by a lost window.
+//! Clients choose their transfers' lives, so a short one lifts no limit unless there has been an outage or a restart.
 
 use std::time::Duration;
 
-use tidewater_chain::{Block, Height, SLOTS_PER_WINDOW, Transfer};
+use tidewater_chain::{Block, DEFAULT_REPLAY_WINDOW, Height, SLOTS_PER_WINDOW, Transfer};
 
 use crate::Time;
 
@@ -59,16 +60,20 @@ impl Urgency {
 pub(super) struct UrgentLimit {
     window: Duration,
     carried: usize,
+    /// For how many more blocks a transfer of the last outage may live.
+    blocks_left: Height,
     suspension: Duration,
     suspended_until: Time,
     overflows_until: Time,
 }
 
 impl UrgentLimit {
-    pub(super) fn new(slot: Duration, last_block: u32) -> Self {
+    /// There is a `last_block` after a restart, which may have been an outage.
+    pub(super) fn new(slot: Duration, last_block: Option<u32>) -> Self {
         Self {
             window: slot * SLOTS_PER_WINDOW as u32,
-            carried: last_block as usize,
+            carried: last_block.unwrap_or(0) as usize,
+            blocks_left: last_block.map_or(0, |_| DEFAULT_REPLAY_WINDOW),
             suspension: Duration::ZERO,
             suspended_until: Time::ZERO,
             overflows_until: Time::ZERO,
@@ -76,6 +81,7 @@ impl UrgentLimit {
     }
 
     pub(super) fn on_final(&mut self, transfers: u32) {
+        self.blocks_left = self.blocks_left.saturating_sub(1);
         self.carried -= self.carried / FADING_ONE_IN;
         self.on_carried(transfers as usize);
     }
@@ -101,11 +107,12 @@ impl UrgentLimit {
     /// The chain stands because validators are away, which may also be what lost those windows.
     pub(super) fn on_outage(&mut self) {
         (self.suspension, self.suspended_until) = (Duration::ZERO, Time::ZERO);
+        self.blocks_left = DEFAULT_REPLAY_WINDOW;
     }
 
-    /// It is zero while it is suspended.
+    /// It is zero long after an outage, and while it is suspended.
     pub(super) fn at(&self, now: Time) -> usize {
-        if now < self.suspended_until.max(self.overflows_until) {
+        if self.blocks_left == 0 || now < self.suspended_until.max(self.overflows_until) {
             0
         } else {
             (2 * self.carried).max(LEAST_URGENT_LIMIT)
