@@ -2,6 +2,8 @@
 
 **Mended in part.** The check of the promises found it, in about one seed of `chaos` in three. Those transfers live 13 or 29 blocks, where the advised life is 150.
 
+The first attempt comes first. [The second](#the-second-attempt) replaced its rules for outages, modest losses and credit, and their tests.
+
 ## Causes
 
 We traced each block's size, each transfer's last answer, and each validator's controller, on real processes.
@@ -60,8 +62,33 @@ These are forecasts on a shared line of 28 Mbit/s that drops, but for the last t
 No format changed. On a line with little room, an outage's backlog overshoots more often. At 800 a second on that shared line, two leaders in a row were skipped in 6 seeds of 72, against 2, on an earlier form of the fix.
 After a slowly rising overload and then an outage, 13 leaders were skipped in 12 seeds, against 5, and once two in a row.
 
+## The second attempt
+
+We traced all six seeds of `chaos` again. **A life is counted in blocks, so every throttled block spends it, while a block that is too large is skipped and spends none.** The first attempt guessed which limits were false, and each new kind of false alarm got past it.
+Now [an outage's backlog that is about to expire](../../docs/design/flow.md#how-large-a-block-may-be) passes the network's limit until that costs a window. Long lives get the slow start of 0.2.0 again. [The lab](bug-94-slow-resending.md) was mended too.
+
+| forecast among eight | first attempt | second |
+|---|---|---|
+| 80 s of stalls in a row, life 13: expired | 22,038 in 8 seeds | 0 in 6 |
+| an outage on a shared 28 Mbit/s, life 150: seeds of 24 with two leaders in a row skipped | 2 | 0 |
+| 30 s of stall on lines of 10 Mbit/s, life 13: expired in 8 seeds, and slots skipped | 37,734; none | 26,821; 1.3% |
+
+The last two rows are of earlier forms. So are these real runs, on busy cores, which prove little: 428127 and 253234 lost none; 309074 none twice; 369505 lost 9 behind two windows of a censor, and then none; 618739 lost 1,320, none, 3,392 and none; 469274 lost 6,371, 628 and none.
+
+| tried | result |
+|---|---|
+| Leaders ignore all reports for such a backlog | With half the workers slow, two leaders in a row in 8 seeds of 8. Each validator now lifts only its own report |
+| Only a skipped window ends it | Two in a row in 6 of 8, on the shared line |
+| Any loss of large blocks ends it for 100 s | In 469274 blocks stayed small, probably after a fault's loss |
+| Four blocks' worth of credit | Two in a row in 2 of 3, on 10 Mbit/s |
+| It needs no outage | A model that tested it, and had not written it, cost two windows in a row in 9 runs of 9, with a flood of short-lived transfers |
+
+**Tests.** `the_backlog_of_longer_stalls_in_a_row_…` was expected to fail, and passes. `transfers_that_are_about_to_expire_…` and the rules' tests of the urgent limit are new.
+
+**The cost.** No format changed. A backlog with a long life drains later than after the first attempt.
+
 ## What is left
 
-- Any slow start leaves a backlog that 13 blocks cannot carry. `the_backlog_of_longer_stalls_in_a_row_does_not_expire` is expected to fail.
-- A false alarm later in the slow start still cuts the capacity. In the run of 672974 above, blocks stayed at about 1,000, and then 350.
-- We did not compare what 0.2.0 and 0.1.0 carry in a long overload.
+- A backlog expires if lines or processors cannot carry it within its life, or censors lead most of that. `a_backlog_that_is_too_much_for_the_line_…` is expected to fail.
+- For 160 blocks after an outage, a flood of short-lived transfers can still lift the limit, and so may cost windows on a thin line.
+- We have not compared what 0.2.0 and 0.1.0 carry in a long overload. The lab of 0.1.0 refused our forecasts' scenarios.

@@ -37,3 +37,12 @@ Both would risk the two seconds for a case that misses them anyway, so we left t
 **Tests.** `pieces_that_wait_in_a_queue_…` and `an_empty_block_is_one_slice_…` fail without it. `machines_that_are_far_too_small_…` is still expected to fail.
 
 **What it cost.** During a queue, a piece that is really lost is asked for up to 1.2 s later, and again up to 16 times less often. It was not run on real processes.
+
+## One-round certificates as an overload begins
+
+**Mended in part.** The check of the promises found it. Validators that got a block late voted to skip it though it was notarized, and so could never vote for it. A notarized slot now has no deadline.
+In forecasts, a shared line then missed in 0 seeds of 24, against 2, and uplinks of their own in 3 of 32, against 5. In one real run each, `burst-shared` held, and `burst` missed one block of 224.
+The test is `a_late_block_still_gets_our_vote_…`. `the_blocks_that_begin_an_overload_of_each_uplink_…` is expected to fail.
+Voting after a later window is final gained nothing more in 16 seeds. Holding blocks to 1.5 times the largest recent one halved the skips, but missed in 4 of 16, against 1.
+
+The three overload forecasts were played on 24 seeds each, and left no transfer unanswered. Thin links never cost two leaders in a row. The line that drops did so in seed 22, and skipped 4.8% of the slots on average. The line with little room did so in seeds 6, 17 and 18, and skipped 3.0%.

@@ -13,3 +13,5 @@
 **The cost.** None.
 
 **Still open.** This number also covers a validator's memory under a client's flood, and dates under protocol 1. Neither was touched.
+
+One more run of `overspender`, on a crowded machine, reached 383 MB against the limit of 412. It skipped 0.19% of the slots, where 0.15% is allowed.
