@@ -577,3 +577,4 @@ The first 47 are numbered by their harm, worst first. Those that are still open 
 - [385. `submitMany` let a saved batch expire if its source awaited](bugs/bug-385-slow-source-expires.md)
 - [386. A source that was behind cost a follower a slot for each block](bugs/bug-386-stale-source-costs-slots.md)
 - [387. Several `submit_many` at one address are shut out of the proxy in a stall](bugs/bug-387-batches-shut-out-in-a-stall.md)
+- [388. An old block stayed unavailable after the committee was twice replaced](bugs/bug-388-old-block-unavailable.md)
