@@ -73,7 +73,7 @@ Now [an outage's backlog that is about to expire](../../docs/design/flow.md#how-
 | an outage on a shared 28 Mbit/s, life 150: seeds of 24 with two leaders in a row skipped | 2 | 0 |
 | 30 s of stall on lines of 10 Mbit/s, life 13: expired in 8 seeds, and slots skipped | 37,734; none | 26,821; 1.3% |
 
-The last two rows are of earlier forms. So are these real runs, on busy cores, which prove little: 428127 and 253234 lost none; 309074 none twice; 369505 lost 9 behind two windows of a censor, and then none; 618739 lost 1,320, none, 3,392 and none; 469274 lost 6,371, 628 and none.
+The last two rows are of earlier forms. So are these real runs, on busy cores, which prove little: 428127 and 253234 lost none; 309074 none twice; 369505 lost 9 behind two windows of a censor, and then none; 618739 lost 1,320, none, 3,392 and none; 469274 lost 6,371, 628 and none. On the last form, 428127 and 253234 lost none, and 369505 broke B8.
 
 | tried | result |
 |---|---|
@@ -90,5 +90,5 @@ The last two rows are of earlier forms. So are these real runs, on busy cores, w
 ## What is left
 
 - A backlog expires if lines or processors cannot carry it within its life, or censors lead most of that. `a_backlog_that_is_too_much_for_the_line_…` is expected to fail.
-- For 160 blocks after an outage, a flood of short-lived transfers can still lift the limit, and so may cost windows on a thin line.
+- For 256 blocks after an outage, a flood of short-lived transfers can still lift the limit, and so may cost windows on a thin line.
 - We have not compared what 0.2.0 and 0.1.0 carry in a long overload. The lab of 0.1.0 refused our forecasts' scenarios.
