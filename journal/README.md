@@ -436,7 +436,7 @@ The first 47 are numbered by their harm, worst first. Those that are still open 
 - [218. A key voted twice after a move, a copy, a second `init` or a rollback](bugs/bug-218-a-key-votes-twice.md)
 - [219. Retired keys led a validator with an empty disk onto a false chain](bugs/bug-219-retired-keys-mislead-a-validator.md)
 - [220. The scrub fell behind, and never read whole blocks](bugs/bug-220-scrub-falls-behind.md)
-- [221. 221, seed 3002060. One liar held up the archive's hand-over for good](bugs/bug-221-liar-holds-up-a-hand-over.md)
+- [221, seed 3002060. One liar held up the archive's hand-over for good](bugs/bug-221-liar-holds-up-a-hand-over.md)
 - [221. A chain that needed its newcomers stood for good after a restart of all](bugs/bug-221-snapshots-only-in-memory.md)
 - [222. One that restarted as an epoch began voted before it had caught up](bugs/bug-222-votes-before-the-boundary-block.md)
 - [223. One reboot near a change made the chain wait for `confirm`](bugs/bug-223-reboot-near-a-change.md)

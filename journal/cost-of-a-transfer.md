@@ -41,7 +41,7 @@ Rooflines are arithmetic: here a block of SHA-256 takes about 25 ns in sixteen l
 | a leader's trial and numbers | 64 at a time | 1,348 | 994 | the same | 85 |
 | a leader's queue | two slabs, and no allocation for a sender | 390 | 188 | the same | not found |
 
-† In two sessions. Beside the 970, the lanes alone gave 820 and 930. ‡ It was 876 beside the 690, for a copy that only lanes repay. That path now hashes in place, as before, and was not timed again.
+† Timed on two occasions. Beside the 970, the lanes alone gave 820 and 930. ‡ It was 876 beside the 690, for a copy that only lanes repay. That path now hashes in place, as before, and was not timed again.
 
 The archive also codes a block from the store's cache, with the ids that it has, where it read the block back and hashed them again. Three validators are too few for lanes in that code,
 so the archive thread's gain above is mostly this change and the cheaper encoding of a transfer.

@@ -48,7 +48,7 @@ The timed tests add about a minute, and need an idle machine.
 | The judge's D25, and `a_restart_in_a_stall_still_gives_…` | A node with an old or empty disk may give a final block before it has caught up | [294](bug-294-final-blocks-refused.md) |
 | `the_blocks_that_begin_an_overload_…` | It now limits each uplink. Its first case, a shared line, passed in 24 seeds and is no longer played | [297](bug-297-timeouts-grow-slowly.md) |
 | The simulator's follower, and four tests of the real one | It must serve only with more than half of its sources sound, where half was enough. Its answers are judged more strictly | [280](bug-280-half-the-sources.md) |
-| The helper `members` of the program's tests | It calls `tidewater validators` again until a barrier passes, where one call had to succeed | [267](bug-267-retired-but-serving.md) |
+| The function `members` of the program's tests | It calls `tidewater validators` again until a barrier passes, where one call had to succeed | [267](bug-267-retired-but-serving.md) |
 | `a_line_that_validators_always_decline_…` | Its replay window is twice as long, which widens the margin for `unpaid`. It no longer retries | [233](bug-233-unpaid-on-a-liars-word.md) |
 | The payouts' `stale_proxy` | It gives a current status between a barrier and its balance | [270](bug-270-stale-fee.md) |
 | `a_line_that_is_to_be_paid_once_more_…` | Deleted with what it tested. `a_line_whose_very_transfer_…` is expected to fail in its place | [232](bug-232-shared-transfer.md) |
