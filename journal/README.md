@@ -530,6 +530,7 @@ The first 47 are numbered by their harm, worst first. Those that are still open 
 - [310. The documents contradicted each other in 20 places](bugs/bug-310-documents-disagree.md)
 - [311. Fault tests were loosened after they failed](bugs/bug-311-loosened-tests.md)
 - [312. The simulator did not draw what broke the real chain](bugs/bug-312-seeds-without-upheavals.md)
+- [313. Two tests failed once, with no known cause](bugs/bug-313-rare-failures.md)
 - [320. A follower ended when it mended a block of over 26,214 transfers](bugs/bug-320-mending-a-large-block.md)
 - [321. A burst of full blocks stopped a follower on a thin line](bugs/bug-321-burst-on-a-thin-line.md)
 - [322. `follow --from-snapshot` never started on a thin line](bugs/bug-322-snapshot-on-a-thin-line.md)
@@ -578,3 +579,4 @@ The first 47 are numbered by their harm, worst first. Those that are still open 
 - [386. A source that was behind cost a follower a slot for each block](bugs/bug-386-stale-source-costs-slots.md)
 - [387. Several `submit_many` at one address are shut out of the proxy in a stall](bugs/bug-387-batches-shut-out-in-a-stall.md)
 - [388. An old block stayed unavailable after the committee was twice replaced](bugs/bug-388-old-block-unavailable.md)
+- [402. A forked child kept a lock that its parent had closed](bugs/bug-402-a-child-keeps-a-lock.md)

@@ -11,6 +11,7 @@ use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result, ensure};
 use tidewater_chain::Transfer;
+use tidewater_lock::Locked;
 
 use crate::files;
 
@@ -70,9 +71,9 @@ impl Attempts {
             let file = File::options().read(true).write(true).open(&self.pending);
             let file = file.or_else(|_| File::open(&self.pending))?;
             // Whoever removes a file holds its lock, so if the name is still this file's, it stays so.
-            file.lock()?;
+            let file = Locked::wait(file)?;
             let (locked, named) = (file.metadata()?, fs::metadata(&self.pending)?);
-            let held: Transfer = serde_json::from_str(&files::decode(&file)?)?;
+            let held: Transfer = serde_json::from_str(&files::decode(&*file)?)?;
             if (locked.dev(), locked.ino()) == (named.dev(), named.ino()) && held.payment == transfer.payment
             {
                 fs::remove_file(&self.pending)?;
@@ -141,7 +142,7 @@ mod tests {
         let ((_folder, attempts), [old, new]) = (payment(), transfers());
         assert!(attempts.claim(&old).unwrap());
         let quicker = File::open(&attempts.pending).unwrap();
-        quicker.lock().unwrap();
+        let quicker = Locked::wait(quicker).unwrap();
         let file = fs::canonicalize(&attempts.pending).unwrap();
         let times_open = || {
             let descriptors = fs::read_dir("/proc/self/fd").unwrap().flatten();
@@ -157,7 +158,7 @@ mod tests {
             assert!(!slower.is_finished(), "it did not wait for the lock");
             fs::remove_file(&attempts.pending).unwrap();
             assert!(attempts.claim(&new).unwrap());
-            quicker.unlock().unwrap();
+            drop(quicker);
         });
         assert!(attempts.pending.exists());
     }

@@ -9,6 +9,7 @@ use anyhow::{Context, Result};
 use serde_json::{Value, json};
 use tidewater_chain::Epoch;
 use tidewater_client::{Client, Epochs};
+use tidewater_lock::Locked;
 
 use crate::connection::Connection;
 use crate::output::{Output, escaped};
@@ -66,7 +67,7 @@ fn save(epochs: &Epochs, path: &Path, source: &Path) -> Result<()> {
     let lock = File::create(&lock)
         .or_else(|error| File::open(&lock).map_err(|_| error))
         .with_context(cannot_write)?;
-    lock.lock().with_context(cannot_write)?;
+    let _lock = Locked::wait(lock).with_context(cannot_write)?;
     if path.exists() {
         trust::read(epochs, path)?;
     }
@@ -106,7 +107,7 @@ fn a_run_that_knows_fewer_epochs_does_not_shrink_the_file() {
 fn the_file_is_saved_in_a_folder_that_a_devnet_has_locked() {
     let (folder, test) = (tempfile::tempdir().unwrap(), tidewater_chain::testing::TestChain::new(&[1]));
     let (devnet, path) = (File::open(folder.path()).unwrap(), folder.path().join("epochs.bin"));
-    devnet.lock().unwrap();
+    let _devnet = Locked::wait(devnet).unwrap();
     // Like another user's file, this cannot be opened for writing.
     std::fs::create_dir(path.with_added_extension("lock")).unwrap();
     let (done, outcome) = std::sync::mpsc::channel();

@@ -5,6 +5,7 @@ use std::io::{self, Write};
 use std::path::{Path, PathBuf};
 
 use tidewater_chain::{Chain, EpochChangeProof, EpochError, EpochNumber, EpochsFileError, Hash, Height};
+use tidewater_lock::Locked;
 
 /// Why the remembered epochs cannot be used. The file is left as it is.
 #[derive(Debug, thiserror::Error)]
@@ -118,8 +119,7 @@ fn proofs(chain: &Chain, last: EpochNumber) -> impl Iterator<Item = &EpochChange
 /// Puts `bytes` at `path` in one step, unless what is there `stays`. Says whether it did.
 fn replace(path: &Path, bytes: &[u8], stays: impl Fn(&[u8]) -> bool) -> io::Result<bool> {
     path.parent().map(fs::create_dir_all).transpose()?;
-    let lock = File::create(path.with_added_extension("lock"))?;
-    lock.try_lock()?;
+    let _lock = Locked::try_new(File::create(path.with_added_extension("lock"))?)?;
     if fs::read(path).is_ok_and(|present| stays(&present)) {
         return Ok(false);
     }

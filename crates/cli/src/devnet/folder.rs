@@ -6,6 +6,7 @@ use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result, ensure};
 use tidewater_chain::{AccountKey, Allocation, Chain, Member, Money, PROTOCOL, Parameter, Parameters};
+use tidewater_lock::Locked;
 use tidewater_node::{Config, ValidatorKey};
 
 use crate::genesis::{self, ACCOUNTS_FILE, GENESIS_FILE};
@@ -27,7 +28,7 @@ const UNFINISHED_FILE: &str = "unfinished-devnet";
 pub(super) struct Folder {
     pub(super) path: PathBuf,
     pub(super) api_port: u16,
-    _lock: File,
+    _lock: Locked,
 }
 
 impl Folder {
@@ -36,7 +37,7 @@ impl Folder {
         let lock = fs::create_dir_all(&path).and_then(|()| File::open(&path));
         let lock =
             lock.with_context(|| format!("cannot use the folder {name}; choose another with --dir"))?;
-        lock.try_lock()
+        let lock = Locked::try_new(lock)
             .with_context(|| format!("another devnet is using {name}; stop it, or choose another --dir"))?;
         Ok(Self { path, api_port, _lock: lock })
     }

@@ -7,13 +7,14 @@
 //! It is a cache of the chain. What it says is true, but what it lacks may have happened all the same.
 
 use std::collections::BTreeMap;
-use std::fs::{self, File, TryLockError};
+use std::fs::{self, File};
 use std::io::{self, BufRead, BufReader, BufWriter, Write};
 use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result, bail, ensure};
 use borsh::{BorshDeserialize, BorshSerialize};
 use tidewater_chain::{Chain, Hash, Height, Receipt};
+use tidewater_lock::Locked;
 
 use super::plan::{FORMAT, FORMAT_WITHOUT_ID, Order, Plan, encode};
 use crate::files;
@@ -59,7 +60,7 @@ enum Access {
     /// It stays in memory, as in a dry run.
     Read,
     Write {
-        _lock: File,
+        _lock: Locked,
         /// A step that failed may be on the disk or not, so neither its number nor the next can be used.
         has_failed: bool,
     },
@@ -120,13 +121,9 @@ impl Journal {
 
     /// Opens a journal to write it, and keeps other runs out. It makes one if there is none.
     pub(super) fn open(folder: &Path, plan: Plan, rows: &[Row]) -> Result<Self> {
-        let lock = || -> io::Result<File> {
+        let lock = || -> io::Result<Locked> {
             fs::create_dir_all(folder)?;
-            let lock = File::create(folder.join("lock"))?;
-            lock.try_lock().map_err(|error| match error {
-                TryLockError::Error(error) => error,
-                TryLockError::WouldBlock => io::ErrorKind::WouldBlock.into(),
-            })?;
+            let lock = Locked::try_new(File::create(folder.join("lock"))?)?;
             // A run that was killed may have left a step, or a new folder, that a power cut would still take back.
             File::open(folder)?.sync_all()?;
             for above in folder.canonicalize()?.ancestors().skip(1).filter_map(|it| File::open(it).ok()) {

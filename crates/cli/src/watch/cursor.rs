@@ -8,6 +8,7 @@ use anyhow::{Context, Result, bail, ensure};
 use serde::{Deserialize, Serialize};
 use tidewater_api::Position;
 use tidewater_chain::Hash;
+use tidewater_lock::Locked;
 
 use crate::files;
 
@@ -20,7 +21,7 @@ struct Saved {
 pub(super) struct Cursor {
     path: PathBuf,
     chain_id: Hash,
-    _lock: File,
+    _lock: Locked,
 }
 
 impl Cursor {
@@ -28,11 +29,11 @@ impl Cursor {
     pub(super) fn open(path: &Path, chain_id: Hash) -> Result<(Self, Option<Position>)> {
         let unusable = || format!("cannot use {} as a cursor", path.display());
         let path = &files::through_links(path).with_context(unusable)?;
-        let _lock = File::create(path.with_added_extension("lock")).with_context(unusable)?;
-        match _lock.try_lock() {
+        let lock = File::create(path.with_added_extension("lock")).with_context(unusable)?;
+        let _lock = match Locked::try_new(lock) {
             Err(TryLockError::WouldBlock) => bail!("another `tidewater watch` is using {}", path.display()),
             locked => locked.with_context(unusable)?,
-        }
+        };
         let exists = path.try_exists().with_context(unusable)?;
         let saved = exists.then(|| files::read_json::<Saved>(path, "a cursor")).transpose()?;
         ensure!(

@@ -7,6 +7,7 @@ use std::sync::Arc;
 use std::time::UNIX_EPOCH;
 
 use parking_lot::{Mutex, MutexGuard};
+use tidewater_lock::Locked;
 
 use super::place::Place;
 use super::tally::{Count, Tally};
@@ -82,22 +83,10 @@ fn memory_id(place: &Place) -> Result<Option<u64>> {
     Ok(rustix::fs::statvfs(memory).ok().map(|it| it.f_fsid))
 }
 
-/// A file that is locked until this is dropped.
-pub(super) struct Locked(pub(super) File);
-
-impl Locked {
-    pub(super) fn new(file: File, path: &Path) -> Result<Self> {
-        match file.try_lock() {
-            Err(TryLockError::WouldBlock) => Err(Error::AnchorInUse(path.into())),
-            other => other.map(|()| Self(file)).map_err(Into::into).context("lock", path),
-        }
-    }
-}
-
-impl Drop for Locked {
-    fn drop(&mut self) {
-        // Closing would not be enough while a child process, forked by another thread, shares the descriptor.
-        let _ = self.0.unlock();
+pub(super) fn locked(file: File, path: &Path) -> Result<Locked> {
+    match Locked::try_new(file) {
+        Err(TryLockError::WouldBlock) => Err(Error::AnchorInUse(path.into())),
+        other => other.map_err(Into::into).context("lock", path),
     }
 }
 
@@ -120,15 +109,15 @@ struct Held {
 impl Held {
     fn take(place: &Place, seeds: Seeds, reads: &Reads, purpose: Purpose) -> Result<Self> {
         let path = &place.path;
-        let file = Locked::new(place.open(purpose == Purpose::Init)?, path)?;
-        let found = file.0.metadata().context("read", path)?;
+        let file = locked(place.open(purpose == Purpose::Init)?, path)?;
+        let found = file.metadata().context("read", path)?;
         if found.len() == 0 {
             // So that no later write can fail for want of room.
-            file.0.write_all_at(&[0; BYTES], 0).context("write", path)?;
+            file.write_all_at(&[0; BYTES], 0).context("write", path)?;
         }
         let for_boot = Seal::new(seeds.boot, memory_id(place)?, &found);
         let for_device = Seal::new(seeds.device, None, &found);
-        let bytes = reads.read(&file.0, 0, BYTES).context("read", path)?.if_read();
+        let bytes = reads.read(&file, 0, BYTES).context("read", path)?.if_read();
         Ok(Self {
             file: Arc::new(file),
             inode: inode(&found),
@@ -164,7 +153,7 @@ impl AnchorLock {
         let mut held = Held::take(&place, seeds, &reads, purpose)?;
         let tally = Tally::read(&place.dir, &place.path, owner.key_id())?;
         let (file, folder) =
-            (held.file.0.metadata().context("read", &place.path)?, super::folder_id(folder.label.salt));
+            (held.file.metadata().context("read", &place.path)?, super::folder_id(folder.label.salt));
         let says = held.mark.map(|it| Count::of(held.seal.mask, it));
         if purpose == Purpose::Init && says.is_some_and(|it| tally.is_of_another_key(it)) {
             (held.mark, held.had_vote) = (None, false);
@@ -247,10 +236,10 @@ impl AnchorLock {
 
     fn store(&self, held: &mut Held, mark: Mark) -> Result<()> {
         held.mark = Some(mark);
-        write_over(&held.file.0, 0, &held.seal.close(mark), &self.reads).context("write", &self.place.path)
+        write_over(&held.file, 0, &held.seal.close(mark), &self.reads).context("write", &self.place.path)
     }
 
     fn sync(&self, file: &Locked) -> Result<()> {
-        file.0.sync_data().context("sync", &self.place.path)
+        file.sync_data().context("sync", &self.place.path)
     }
 }

@@ -12,8 +12,9 @@ use std::path::{Path, PathBuf};
 
 use rustix::fs::{AtFlags, StatxFlags};
 use tidewater_chain::Hash;
+use tidewater_lock::Locked;
 
-use super::lock::{Locked, UNTAGGED, inode};
+use super::lock::{UNTAGGED, inode, locked};
 use super::place::{has_form_of_anchor, options};
 use super::{ANCHORS, AnchorLock, BYTES, Digest, Mark, Owner, SHARED_MEMORY, folder_id, note};
 use crate::error::{Context, Error, Result};
@@ -90,9 +91,9 @@ impl FormerAnchors {
             if !is_ours(&about) || !seen.insert(inode(&about)) {
                 continue;
             }
-            let file = Locked::new(file, &path)?;
+            let file = locked(file, &path)?;
             let bytes =
-                folder.reads.read(&file.0, 0, BYTES).and_then(|it| it.or_fail()).context("read", &path)?;
+                folder.reads.read(&file, 0, BYTES).and_then(|it| it.or_fail()).context("read", &path)?;
             let read = |seed| Some((seed, unseal::<(Mark, u16)>(seed, &bytes)?));
             let void = retired(folder, Mark::shows_vote(&bytes));
             let (seed, (mark, tag)) =
@@ -148,7 +149,7 @@ impl FormerAnchors {
         }
         for Former { path, file, seed, .. } in &self.0 {
             let bytes = seal(*seed, &retired(folder, has_voted), BYTES);
-            file.0.write_all_at(&bytes, 0).and_then(|()| file.0.sync_data()).context("retire", path)?;
+            file.write_all_at(&bytes, 0).and_then(|()| file.sync_data()).context("retire", path)?;
         }
         // An open file would keep a device that has been given up from being unmounted.
         self.0.retain(|former| former.is_of_old_release);

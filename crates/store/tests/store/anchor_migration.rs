@@ -254,9 +254,9 @@ fn a_false_init_by_the_old_release_does_not_cost_the_true_log_its_anchor() {
 fn an_upgrade_does_not_start_beside_the_old_release_or_without_its_device() {
     let mut it = Upgrade::new();
     let running = File::open(&it.usual).unwrap();
-    running.lock().unwrap();
+    let running = tidewater_lock::Locked::wait(running).unwrap();
     assert!(matches!(open(&it.world, &it.owner), Err(Error::AnchorInUse(_))));
-    running.unlock().unwrap();
+    drop(running);
     it.owner.former_anchor = Some("/mnt/unmounted/anchor".into());
     assert!(matches!(open(&it.world, &it.owner), Err(Error::FormerAnchor { .. })));
 }

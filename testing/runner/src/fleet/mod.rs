@@ -19,6 +19,7 @@ use std::thread;
 use anyhow::{Context, Result, anyhow, bail, ensure};
 use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
 use sha2::{Digest, Sha256};
+use tidewater_lock::Locked;
 use tidewater_scenario::Flags;
 use tidewater_scenario::clock::{Micros, from_seconds};
 use tidewater_scenario::files;
@@ -94,8 +95,8 @@ struct Run {
 pub fn take_part(options: &Options) -> Result<bool> {
     let (interrupted, fleet) = (run::interruption()?, Arc::new(Fleet::new(options)?));
     files::create_dir(&options.work)?;
-    let lock = File::create(options.work.join("lock"))?;
-    ensure!(lock.try_lock().is_ok(), "another `fleet` is still at work in {}", options.work.display());
+    let lock = Locked::try_new(File::create(options.work.join("lock"))?);
+    ensure!(lock.is_ok(), "another `fleet` is still at work in {}", options.work.display());
     // The keeper has several connections from every host.
     let open_files = getrlimit(Resource::Nofile);
     setrlimit(Resource::Nofile, Rlimit { current: open_files.maximum, ..open_files })?;
