@@ -4,7 +4,7 @@ import { epochOf, type Chain, type Epoch } from "./chain.js";
 import { items, readObject, u32 } from "./codec.js";
 import { Turns } from "./deadline.js";
 import { epochsFile, extendChain, hashOf } from "./epochs.js";
-import { attempt, ensure, Problem } from "./errors.js";
+import { attempt, ensure, hasCode, Problem } from "./errors.js";
 import { EpochChangeProof, Hash, Header } from "./formats.js";
 import type { Api } from "./http.js";
 import type { Options } from "./options.js";
@@ -98,6 +98,9 @@ export class Epochs {
       const giveBack = await turns.take(api.signal);
       try {
         if (!isNeedless()) await this.#download(api, this.chain.epochs.at(fromFirst || !this.#trustedEpoch ? 0 : -1)!);
+      } catch (error) {
+        // A node that has lost its disk gives the epochs that it has, and cannot say that they are all.
+        if (!hasCode(error, ["catching_up"]) || !isNeedless()) throw error;
       } finally {
         giveBack();
       }

@@ -90,7 +90,11 @@ export class Tip {
         // One that is busy counts as slow.
         for (;;) {
           try {
-            return await this.epochs.onStatus(api, await api.request("/v1/status"));
+            const status = await api.request("/v1/status");
+            await this.epochs.onStatus(api, status);
+            // It may lack a change, and must not cut short the wait for those that have it.
+            if (status.healthy === false) throw new Problem("catching_up");
+            return;
           } catch (error) {
             if (!hasCode(error, ["busy"])) throw error;
             await pauseAfter(error, this.validators, api.signal);

@@ -94,6 +94,23 @@ test("retired keys give no height and no slot by being quicker than an honest no
   await assert.rejects((await outrun(context, forked)).height(), /Rival/);
 });
 
+test("a node with an empty disk gives the epochs of its proof, though it cannot say that they are all", async (context) => {
+  const node: Node = (url, request) => {
+    if (url.pathname !== "/v1/epochs") return honest(url, request);
+    return url.searchParams.get("from") === "1" ? [200, { proofs, more: true }] : [503, { code: "catching_up" }];
+  };
+  const [client, signal] = await strict(context, [node]);
+  assert.equal((await client.slot(proofs.length * 1e10 + 1, signal))?.status, "final");
+});
+
+test("a node that is behind or cut off makes no majority with retired keys", async (context) => {
+  const slow: Node = (url, request) => setTimeout(300).then(() => honest(url, request));
+  const nodes = [nodeAt(height + 1_000), nodeAt(1, false), slow];
+  const urls = await Promise.all(nodes.map((node) => balancer(context, [node])));
+  const client = new Client(fresh(), urls, { patienceMs: 60_000 });
+  assert.equal((await client.slot(height + 1))?.status, "skipped");
+});
+
 test("a payee refuses a receipt from before its invoice", () => {
   verifyReceipt(fresh(), receipt, ANY_TRANSFER, PAID_AT);
   assert.throws(() => verifyReceipt(fresh(), receipt, ANY_TRANSFER, PAID_AT + 1), /before height/);

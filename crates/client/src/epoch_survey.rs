@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use tidewater_api::Code;
+use tidewater_api::{Code, Status};
 use tokio::sync::watch;
 use tokio::time::{Instant, sleep, timeout};
 
@@ -22,23 +22,24 @@ impl Client {
     /// what they need by themselves.
     pub async fn sync_epochs(&self) -> Result<(), Error> {
         let question = |validator| self.epochs_from(validator);
-        let wait = |answers: &[&()]| match answers.len() {
-            count if self.roster.is_majority(count) => Some(Duration::ZERO),
-            count => (count > 0).then_some(self.objection_wait()),
+        // One that is behind, is cut off or has left may lack a change, and must not cut short the wait for those that have it.
+        let wait = |answers: &[&Status]| match answers.iter().filter(|it| it.healthy).count() {
+            healthy if self.roster.is_majority(healthy) => Some(Duration::ZERO),
+            _ => (!answers.is_empty()).then_some(self.objection_wait()),
         };
         let answers = self.roster.survey(&self.timing, question, wait).await;
         self.check_no_rival().and(answers.map(drop).map_err(Error::Unanswered))
     }
 
     /// One that is busy counts as slow.
-    async fn epochs_from(&self, validator: &Endpoint) -> Result<(), Fault> {
+    async fn epochs_from(&self, validator: &Endpoint) -> Result<Status, Fault> {
         let end = Instant::now() + self.objection_wait();
         loop {
             match self.status_from(validator).await {
                 Err(fault) if fault.code() == Some(Code::Busy) && Instant::now() < end => {
                     sleep(pause_after(&fault).min(self.objection_wait() / 3)).await
                 }
-                answer => return answer.map(drop),
+                answer => return answer,
             }
         }
     }

@@ -6,7 +6,7 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 
 use parking_lot::Mutex;
-use tidewater_api::Status;
+use tidewater_api::{Code, Status};
 use tidewater_chain::{
     Chain, EpochChangeProof, EpochError, EpochNumber, EpochsFileError, FinalityProof, Hash, Height,
     ProofError, Slot, epoch_of,
@@ -165,7 +165,11 @@ impl Epochs {
             let _turn = timeout(Timing::of(&self.chain).patience, turns.lock()).await;
             if !is_needless() {
                 // Boxed, for it is rare, and would else be part of every request's future.
-                Box::pin(self.download(node, from_first)).await?;
+                match Box::pin(self.download(node, from_first)).await {
+                    // A node that has lost its disk gives the epochs that it has, and cannot say that they are all.
+                    Err(fault) if fault.code() == Some(Code::CatchingUp) && is_needless() => {}
+                    outcome => outcome?,
+                }
             }
         }
         self.rival().map_or(Ok(()), |rival| Err(Fault::Rival(rival.change.epoch)))

@@ -326,10 +326,23 @@ async fn with_an_empty_disk_in_a_stall() -> Stage {
 }
 
 #[tokio::test]
-#[should_panic(expected = "it needs the end of the list")]
 async fn a_client_learns_an_epoch_from_a_node_with_an_empty_disk() {
     let stage = with_an_empty_disk_in_a_stall().await;
     assert_eq!(fresh(&stage).learn(&stage.endpoint(), 1).await, Ok(true), "it needs the end of the list");
+    assert!(fresh(&stage).learn(&stage.endpoint(), 2).await.is_err(), "it takes the list for whole");
+    let ruled_out = fresh(&stage).trusting(Some(tidewater_chain::Hash::ZERO));
+    assert!(ruled_out.learn(&stage.endpoint(), 1).await.is_err(), "it passes over its trusted hash");
+}
+
+#[tokio::test]
+async fn a_node_that_is_behind_or_cut_off_makes_no_majority_with_retired_keys() {
+    let (chains, before) = (forked(), founded());
+    for conduct in [Conduct::Rebooted, Conduct::CutOff(before.world.height())] {
+        let mut nodes = quick_liar(&chains).await;
+        nodes.push(before.world.serve(conduct).await);
+        let proof = patient_client_of(&chains.0, nodes).proof(chains.1.world.height()).await;
+        assert!(!matches!(proof, Ok(Some(_))), "it believes the fork");
+    }
 }
 
 #[tokio::test]

@@ -1,0 +1,14 @@
+# 397. A node that was behind made a majority with retired keys
+
+**Found** by the model that fixed bug 378, as it asked whether that fix could let retired keys through. The fault was there without it.
+
+**How it showed.** A client knew only the genesis, and had three nodes: one with the founders' retired keys, an honest one that had missed their retirement, and an honest one that took 300 ms. It took the founders' forged block, in Rust and in TypeScript. It is meant to wait nine slots for an honest node.
+It was shown with the tests' nodes, and not with real processes.
+
+**The cause.** The survey of epochs ended once more than half had answered, whatever they said of themselves. The client then took the founders for the latest committee, and put their block to nobody.
+
+**The fix.** Only a node that says it is `healthy` counts towards that majority. The epochs of the others are still taken. `serving` would not do, for a node that is cut off says that.
+
+**The test.** `a_node_that_is_behind_or_cut_off_makes_no_majority_with_retired_keys`, and its twin in `learning.test.ts`. Both failed before with a node that does not serve. The node that is cut off was added afterwards.
+
+**The cost.** Beside a silent node, a survey takes nine slots unless a majority is healthy, as in a stall.
