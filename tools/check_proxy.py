@@ -9,6 +9,7 @@ import contextlib
 import http.client
 import json
 import os
+import re
 import signal
 import socket
 import ssl
@@ -83,6 +84,12 @@ def table_of(name):
         commands.connect(f"{folder / name}.sock")
         commands.sendall(b"show table tidewater\n")
         return commands.makefile().read()
+
+
+def count_of(address: str, counter: str, name: str = "hourly") -> int:
+    """An address that has expired from the table counts nothing."""
+    found = re.search(rf"{re.escape(address)} .*\b{counter}\S*=(\d+)", table_of(name))
+    return int(found[1]) if found else 0
 
 
 def ask(connection, path=ALWAYS_SERVED):
@@ -231,6 +238,24 @@ class Proxy(unittest.TestCase):
         taken = next((count for count in range(10 * NEW_CONNECTIONS) if not is_taken()), None)
         self.assertEqual(taken, NEW_CONNECTIONS)
         self.assert_others_are_served()
+        self.assertFalse(any(is_taken() for _ in range(10)))
+        self.assertEqual(count_of(self.address, "conn_rate"), NEW_CONNECTIONS, "its retries keep it shut out")
+
+    def test_a_wait_that_its_client_has_given_up_does_not_count_against_the_address(self):
+        """The node opens a stream and stays silent, as in a stall. No timeout is left that could end it."""
+        node = self.enterContext(socket.create_server(("127.0.0.1", 0)))
+        node.settimeout(300)
+        changes = {validator.removeprefix("http://"): f"127.0.0.1:{node.getsockname()[1]}"}
+        changes |= {f"timeout {it}": f"timeout {it.split()[0]} 1h" for it in ("client 75s", "server 75s", "http-request 10s")}
+        with haproxy("patient", changes) as patient:
+            plain = socket.create_connection(("127.0.0.1", patient), timeout=300, source_address=(self.address, 0))
+            with trust.wrap_socket(plain, server_hostname="127.0.0.1") as wire:
+                wire.sendall(b"GET /v1/blocks?from=9&transfers=false HTTP/1.1\r\nhost: node\r\n\r\n")
+                behind = self.enterContext(node.accept()[0])
+                behind.recv(4096)
+                behind.sendall(b"HTTP/1.1 200 OK\r\ntransfer-encoding: chunked\r\n\r\n")
+                self.assertEqual((wire.recv(4096)[:12], count_of(self.address, "conn_cur", "patient")), (b"HTTP/1.1 200", 1))
+            eventually("its place to be free", lambda: count_of(self.address, "conn_cur", "patient") == 0)
 
     def test_an_address_asks_only_so_often_over_all_its_connections(self):
         connections = [self.connect() for _ in range(16)]

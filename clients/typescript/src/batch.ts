@@ -2,7 +2,7 @@
 
 import type { Chain } from "./chain.js";
 import { u64 } from "./codec.js";
-import { Heartbeats, offerUntilRefused } from "./dead-ends.js";
+import { HEARTBEAT_MS, Heartbeats, offerUntilRefused } from "./dead-ends.js";
 import { Deadline, sleep } from "./deadline.js";
 import { DECLINES, ensure, Expired, Problem, Unanswered, type Reason } from "./errors.js";
 import { audit, ensureAncestor } from "./expiry.js";
@@ -33,6 +33,8 @@ export class Batch {
   /** For each failure of a whole offer, what that node said of each transfer. */
   readonly #codes = new WeakMap<Error, Map<Hash, string>>();
   readonly #outages: Outages = new Map();
+  /** By URL, the height in its last heartbeat, and when that came. */
+  readonly #heartbeats = new Map<string, { height: number; at: number }>();
 
   constructor(
     readonly stretches: Stretches,
@@ -88,8 +90,10 @@ export class Batch {
         this.tip.note(proof.header);
         proofs.set(proof.header.height, proof);
       } else if (line.type === "heartbeat") {
-        ensureReached(u64.read(line.height), least);
-        await heartbeats.check(u64.read(line.height));
+        const height = u64.read(line.height);
+        this.#heartbeats.set(api.url, { height, at: performance.now() });
+        ensureReached(height, least);
+        await heartbeats.check(height);
       } else if (line.type === "final") this.#onFinal(line, proofs.get(line.height));
       else if (line.type === "expired" || line.type === "rejected" || line.type === "undecided") {
         const id = line.type === "expired" ? Hash.read(line.id) : ids[u64.read(line.line) - 1];
@@ -125,10 +129,25 @@ export class Batch {
     while (this.#open.size) {
       const [id, { payment }] = [...this.#open].reduce((a, b) => (b[1].payment.expires < a[1].payment.expires ? b : a));
       // This also waits for that height, by when most are usually settled.
-      this.#note(id, await audit(this.stretches, this.tip, payment, signal));
+      this.#note(
+        id,
+        await audit(this.stretches, this.tip, payment, signal, (api) => this.#untilNear(api, payment.expires)),
+      );
       const due = [...this.#open.values()].map((it) => it.payment.expires).filter((it) => it <= this.tip.floor);
       if (due.length > MOST_AUDITS) await this.#scan([...new Set(due)], signal);
     }
+  }
+
+  /**
+   * Waits while the node says that it is far below `height`, as in a stall, where each batch's wait for that block would
+   * hold connections in vain. A liar so holds back only its own answer.
+   */
+  async #untilNear({ url, signal }: Api, height: number): Promise<void> {
+    const spanMs = 2 * this.tip.validators.options.patienceMs;
+    const near = height - spanMs / this.#chain.genesis.parameters.slot_ms;
+    const isFar = (said = this.#heartbeats.get(url)) =>
+      said && performance.now() - said.at < spanMs && said.height < near;
+    while (isFar() && !signal?.aborted) await sleep(HEARTBEAT_MS, signal);
   }
 
   /** Reads every block that could hold a transfer with one of these `expiries`, and settles all such transfers. */

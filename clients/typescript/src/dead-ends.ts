@@ -7,7 +7,7 @@ import { REFUSALS } from "./failover.js";
 import { Api, mayPass } from "./http.js";
 import type { Tip } from "./tip.js";
 
-const HEARTBEAT_MS = 250;
+export const HEARTBEAT_MS = 250;
 const HOPEFUL = ["pending", "busy", "expired"];
 
 /** Follows the heartbeats of one stream of transfers. */

@@ -30,20 +30,24 @@ export function verifyExcerpt(
 
 /**
  * Waits for the payment's last height, and then walks down the chain, reading one page of each block's register.
- * Gives its receipt, or `null` if it has provably expired.
+ * Gives its receipt, or `null` if it has provably expired. Each node is asked for that height once it `mayBeNear`.
  */
 export async function audit(
   stretches: Stretches,
   tip: Tip,
   payment: Payment,
   signal: AbortSignal,
+  mayBeNear?: (api: Api) => Promise<void>,
 ): Promise<Receipt | null> {
   const { chain, validators } = stretches;
   const [id, { expires }] = [chain.transferId(payment), payment];
   if (expires === 0) return null;
   const lowest = Math.max(1, expires - chain.genesis.parameters.replay_window + 1);
   // The order of the validators is the audit's own, lest one get the next payment by a quick block.
-  const question = async (api: Api) => ({ last: await awaitHeader(stretches, tip, api, expires), url: api.url });
+  const question = async (api: Api) => {
+    await mayBeNear?.(api);
+    return { last: await awaitHeader(stretches, tip, api, expires), url: api.url };
+  };
   const { last, url } = await validators.fork().ask(question, signal, REFUSALS);
   tip.note(last);
 

@@ -211,3 +211,19 @@ test("a URL with no API does not end the wait for a barrier", LIMIT, async (cont
   const urls = await Promise.all([node, () => NOT_FOUND].map((it) => balancer(context, [it])));
   assert.deepEqual(await new Client(chain, urls, { patienceMs: 300 }).submit(transfer, context.signal), receipt);
 });
+
+test("a batch does not wait for its last block at a node that says it is far below", LIMIT, async (context) => {
+  const late = chain.sign(payer, { ...transfer.payment, expires: 10_000 });
+  const [end, waits] = [new AbortController(), [] as number[]];
+  let offers = 0;
+  const url = await serve(context, async (request, response) => {
+    await text(request);
+    response.setHeader("content-type", "application/x-ndjson");
+    if (request.method === "GET") return void (waits.push(offers), end.abort());
+    // That it has expired starts the audit, with no need to wait for a timeout.
+    const height = ++offers < 3 ? 1 : 10_000;
+    response.end(lines({ type: "heartbeat", height }, { type: "expired", id: chain.transferId(late.payment) }));
+  });
+  await assert.rejects(new Client(chain, [url], { patienceMs: 60_000 }).submitMany([late], end.signal).next());
+  assert.ok(waits[0]! >= 3, "it holds a connection in vain");
+});

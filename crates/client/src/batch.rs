@@ -3,9 +3,9 @@
 use std::collections::{BTreeMap, BTreeSet, HashMap};
 
 use parking_lot::Mutex;
-use tidewater_api::{Code, Rejection, StreamEvent};
+use tidewater_api::{Code, HEARTBEAT_INTERVAL, Rejection, StreamEvent};
 use tidewater_chain::{Height, Receipt, Transfer, TransferId};
-use tokio::time::{sleep, timeout};
+use tokio::time::{Instant, sleep, timeout};
 
 use crate::failover::{Heard, until};
 use crate::{Client, Endpoint, Error, Fault, Heartbeats, Receipts, Timing};
@@ -30,6 +30,8 @@ struct Progress {
     declined: HashMap<TransferId, (String, Code)>,
     /// The places of the validators that have begun to answer an offer.
     answering: BTreeSet<usize>,
+    /// By its place, the height in each validator's last heartbeat, and when that came.
+    heartbeats: HashMap<usize, (Height, Instant)>,
 }
 
 impl Progress {
@@ -113,7 +115,8 @@ impl Client {
         // A copy is costly, but a till's transfers would expire before a silent node is given up.
         let open = || validator.open_batch(&sent);
         let (mut events, mut link) = if self.at_till { self.hedge(open).await } else { open().await }?;
-        progress.lock().answering.extend(self.roster.place_of(validator));
+        let place = self.roster.place_of(validator);
+        progress.lock().answering.extend(place);
         let mut heartbeats = Heartbeats::new(validator, self.timing.patience);
         let (mut receipts, mut codes) = (Receipts::new(self.verifier.clone()), HashMap::new());
         let (client, mut is_surveyed) = (self.for_stream(), false);
@@ -149,6 +152,7 @@ impl Client {
                 }
                 StreamEvent::Expired { .. } => {}
                 StreamEvent::Heartbeat { height } => {
+                    progress.lock().heartbeats.extend(place.zip(Some((height, Instant::now()))));
                     let verdict = match least {
                         Some(wanted) if height < wanted => Err(Fault::Behind { height, wanted }),
                         _ => heartbeats.check(height).await,
@@ -169,7 +173,8 @@ impl Client {
             let open = Vec::from_iter(progress.lock().open.iter().map(|(id, it)| (it.payment.expires, *id)));
             let Some(&(expires, id)) = open.iter().min() else { return };
             // This also waits for that height, by when most are usually settled.
-            let found = self.await_audit(id, expires).await;
+            let may_be_near = |it: &Endpoint| self.until_near(self.roster.place_of(it), expires, progress);
+            let found = self.await_audit(id, expires, may_be_near).await;
             progress.lock().settle(id, found.ok_or(Error::Expired(expires)));
             let floor = self.floor.get();
             let due = Vec::from_iter(
@@ -178,6 +183,18 @@ impl Client {
             if due.len() > MOST_AUDITS {
                 self.scan(progress, due.into_iter().collect()).await;
             }
+        }
+    }
+
+    /// Waits while the validator at `place` says that it is far below `height`, as in a stall, where each batch's wait for that block
+    /// would hold connections in vain. A liar so holds back only its own answer.
+    async fn until_near(&self, place: Option<usize>, height: Height, progress: &Mutex<Progress>) {
+        let span = self.timing.patience * 2;
+        let is_far = |(said, at): (Height, Instant)| {
+            at.elapsed() < span && said < height.saturating_sub(self.blocks_in(span))
+        };
+        while place.and_then(|it| progress.lock().heartbeats.get(&it).copied()).is_some_and(is_far) {
+            sleep(HEARTBEAT_INTERVAL).await;
         }
     }
 

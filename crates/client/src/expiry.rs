@@ -42,10 +42,18 @@ impl Client {
     }
 
     /// Like [`Self::audit`], but it waits for the last height, and for a validator that can answer. `None` is an expiry.
-    pub(crate) async fn await_audit(&self, id: TransferId, expires: Height) -> Option<Receipt> {
+    ///
+    /// Each validator is asked for that height once it `may_be_near`.
+    pub(crate) async fn await_audit<F: Future<Output = ()>>(
+        &self,
+        id: TransferId,
+        expires: Height,
+        may_be_near: impl Fn(&Endpoint) -> F,
+    ) -> Option<Receipt> {
         // Its own, so that a validator cannot get the next payment by being quick with a block.
         let roster = self.roster.fork();
         let last_header = async |validator: &Endpoint| {
+            may_be_near(validator).await;
             let first_frame = || async {
                 Stretches::blocks(validator, expires, false).await?.next(self.timing.request).await
             };

@@ -139,7 +139,7 @@ impl Client {
                 true => drop(timeout(self.timing.patience, said).await),
                 false => said.await,
             }
-            self.await_audit(id, expires).await
+            self.await_audit(id, expires, |_| async {}).await
         };
         // Once some validator holds the transfer, another's "insufficient funds" settles nothing.
         let is_over = |heard: &_| !taken.load(Relaxed) && is_refusal(heard);

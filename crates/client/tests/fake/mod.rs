@@ -191,7 +191,7 @@ fn client_of(endpoints: Vec<Endpoint>) -> Client {
     Client::new(Arc::clone(&CHAIN.chain), endpoints).with_timing(timing)
 }
 
-async fn serve(router: Router) -> Endpoint {
+pub(crate) async fn serve(router: Router) -> Endpoint {
     let listener = tokio::net::TcpListener::bind("127.0.0.1:0").await.unwrap();
     let endpoint = listener.local_addr().unwrap().to_string().parse().unwrap();
     tokio::spawn(async move { axum::serve(listener, router).await });

@@ -157,3 +157,38 @@ async fn full_batches_with_declined_transfers_do_not_take_all_the_room() {
 async fn a_stall_does_not_add_batches_however_small_they_are() {
     assert_eq!(client(&[]).await.room(tidewater_client::BATCHES_IN_FLIGHT, 8), 0);
 }
+
+/// Each wait for a block takes up to three connections, of which a proxy allows an address only so many.
+#[tokio::test]
+async fn a_batch_does_not_wait_for_its_last_block_at_a_node_that_says_it_is_far_below() {
+    use axum::routing::{get, post};
+    use tidewater_api::{StreamEvent, write_line};
+
+    static HEIGHT_SAID: AtomicUsize = AtomicUsize::new(1);
+    let transfer = CHAIN.transfer(9, 7, 1, 0, 10_000);
+    let [(offer, mut offers), (wait, mut waits)] = [0, 0].map(tokio::sync::watch::channel);
+    // That it has expired starts the audit, with no need to wait for a timeout.
+    let stalled = async move || {
+        let mut lines = Vec::new();
+        write_line(&StreamEvent::Heartbeat { height: HEIGHT_SAID.load(Relaxed) as u64 }, &mut lines);
+        write_line(&StreamEvent::Expired { id: transfer.id(&CHAIN.chain.id()) }, &mut lines);
+        offer.send_modify(|it| *it += 1);
+        lines
+    };
+    let router = axum::Router::new()
+        .route("/v1/transfers/stream", post(stalled))
+        .route("/v1/blocks", get(async move || wait.send_modify(|it| *it += 1)));
+    let minutes = Duration::from_secs(120);
+    let client = Client::new(Arc::clone(&CHAIN.chain), vec![crate::fake::serve(router).await])
+        .with_timing(Timing { patience: minutes, request: minutes, submit: minutes });
+    let watch = async {
+        offers.wait_for(|it| *it >= 3).await.unwrap();
+        assert_eq!(*waits.borrow(), 0, "it holds a connection in vain");
+        HEIGHT_SAID.store(10_000, Relaxed);
+        waits.changed().await.unwrap();
+    };
+    tokio::select! {
+        outcomes = client.submit_batch(std::slice::from_ref(&transfer)) => panic!("it never asks: {outcomes:?}"),
+        () = watch => {}
+    }
+}
