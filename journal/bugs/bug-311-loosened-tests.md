@@ -52,7 +52,7 @@ The timed tests add about a minute, and need an idle machine.
 | `a_line_that_validators_always_decline_…` | Its replay window is twice as long, which widens the margin for `unpaid`. It no longer retries | [233](bug-233-unpaid-on-a-liars-word.md) |
 | The payouts' `stale_proxy` | It gives a current status between a barrier and its balance | [270](bug-270-stale-fee.md) |
 | `a_line_that_is_to_be_paid_once_more_…` | Deleted with what it tested. `a_line_whose_very_transfer_…` is expected to fail in its place | [232](bug-232-shared-transfer.md) |
-| `a_journal_signs_nothing_while_an_old_copy_…` | Deleted, though the guard is still there for journals of 0.2.0. Nothing tests a note that cannot be written | [230](bug-230-lost-journal-pays-again.md) |
+| `a_journal_signs_nothing_while_an_old_copy_…` | Deleted, though the guard is still there for journals of 0.2.0. `a_journal_signs_nothing_while_its_note_cannot_be_replaced` now tests it | [230](bug-230-lost-journal-pays-again.md) |
 | `a_log_can_still_be_confirmed_after_the_boundary_…` | Its seed now needs no `confirm`, and requires that. No pinned seed confirms a log there | Its validator now resumes by itself |
 | `far_behind_it_gives_what_it_holds_…` | The block that must be refused is far beyond the chain, where it was nine ahead | [294](bug-294-final-blocks-refused.md) |
 

@@ -110,6 +110,7 @@ impl Run {
 
     async fn pay_all(&self) -> Result<()> {
         self.check_not_superseded()?;
+        self.search_before_resending().await?;
         // What an earlier run signed comes first, for until it is settled the balance does not tell what can still be paid.
         self.in_batches(&self.places(is_signed), async |batch| self.send(batch).await).await?;
         // Otherwise the present period needs no search: its transfers are the same in every run, and a receipt tells whose it is.

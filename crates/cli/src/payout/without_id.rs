@@ -5,7 +5,7 @@ use tidewater_chain::Receipt;
 
 use super::journal::State;
 use super::signer::Mark;
-use super::{Run, is_free, lacks_receipt, notes};
+use super::{Run, lacks_receipt, notes};
 use crate::dates::date;
 use crate::output::note;
 
@@ -22,6 +22,16 @@ impl Run {
     /// Whether a payment that was made in another way may stand for a row. Only whole blocks show those.
     pub(super) fn heeds_equal_payments(&self) -> bool {
         self.plan.began_without_id() && self.restored != Some(Restored::No)
+    }
+
+    /// Looks for such payments before a transfer that can still take effect is sent again.
+    pub(super) async fn search_before_resending(&self) -> Result<()> {
+        let expiry = |state: &State| if let State::Signed(expires) = *state { Some(expires) } else { None };
+        let last = self.journal.borrow().states().iter().filter_map(expiry).max();
+        match last.filter(|_| self.heeds_equal_payments()) {
+            Some(last) if last > self.client.height().await? => self.catch_up().await,
+            _ => Ok(()),
+        }
     }
 
     /// Fails if another journal may have paid the rows without a receipt, be they signed or not.
@@ -43,7 +53,9 @@ impl Run {
     /// Whether this payment, which has the terms of the row at `place`, pays that row. It fails if it cannot tell.
     pub(super) fn is_paid_by(&self, place: usize, mark: Mark, receipt: &Receipt) -> Result<bool> {
         let (state, begun) = (self.journal.borrow().states()[place], self.journal.borrow().begun());
-        let is_open = is_free(&state) && state != State::Expired(receipt.transfer.payment.expires);
+        let expires = receipt.transfer.payment.expires;
+        let is_open =
+            lacks_receipt(&state) && ![State::Signed(expires), State::Expired(expires)].contains(&state);
         let advice = match mark {
             _ if receipt.block.header.height <= begun => return Ok(false),
             Mark::Own => return Ok(true),
@@ -72,6 +84,12 @@ impl Run {
             note(&format!(
                 "warning: line {line} counts as paid by a transfer that this payout did not sign, {when}"
             ));
+            if let State::Signed(last) = state {
+                note(&format!(
+                    "warning: line {line} may have been paid twice, for an earlier run signed it too. If that transfer left, \
+                     it can take effect up to height {last}; check the sender's statement after that"
+                ));
+            }
         } else if !self.has_warned.replace(true) {
             note(&format!(
                 "warning: unmarked transfers count on your word, the first being that of line {line}, {when}. If another \

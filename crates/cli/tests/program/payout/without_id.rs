@@ -268,3 +268,25 @@ fn a_line_that_was_paid_by_hand_while_its_own_transfer_expired_is_not_paid_again
     eventually("the first period is over", || old.rent.height() > old.expires);
     old.expect(&format!("j {id} --restored yes"), 0, "did not sign", 1);
 }
+
+#[test]
+fn a_line_that_was_paid_by_hand_while_its_own_transfer_lives_is_not_sent_again() {
+    let old = Release::new(&[Some(REFERENCE)]);
+    let id = old.begin("j", true);
+    old.pay_by_hand(old.expires - 1);
+    for flag in ["", "--claim-unmarked"] {
+        old.expect(&format!("j {id} {flag}"), 3, "paid in another way", 1);
+    }
+    old.expect(&format!("j {id} --restored yes"), 0, "may have been paid twice", 1);
+}
+
+#[test]
+fn a_journal_signs_nothing_while_its_note_cannot_be_replaced() {
+    let old = Release::new(&[Some(REFERENCE)]);
+    let run = format!("j {} --restored no", old.begin("j", false));
+    let in_note = |command| old.rent.shell(&format!("cd home/.local/state/tidewater/payouts/* && {command}"));
+    in_note("rm 000000.step && mkdir 000000.step");
+    old.expect(&run, 3, "cannot write", 0);
+    in_note("rmdir 000000.step");
+    old.expect(&run, 0, "", 1);
+}
