@@ -4,6 +4,7 @@ use std::time::Duration;
 
 use tidewater_chain::{Batch, BlockId, Hash, Header, ValidatorId};
 
+use crate::burst::Burst;
 use crate::segment::Partial;
 use crate::{BlockReply, BlockRequest, Time};
 
@@ -38,6 +39,10 @@ pub(crate) struct Attempt {
     /// Whether a [`Pacer`](crate::Pacer) counts it. Otherwise a vote may be waiting for it.
     pub(crate) is_bulk: bool,
     partial: Partial,
+    /// A bit for each chunk of the last request.
+    asked: u32,
+    /// The segment takes several requests, and one has been answered.
+    is_continued: bool,
     round_trip: Duration,
     due: Time,
     chases: u8,
@@ -52,6 +57,8 @@ impl Attempt {
             answered_after: None,
             is_bulk: false,
             partial: Partial::new(header, usize::from(segment)),
+            asked: u32::MAX,
+            is_continued: false,
             round_trip: Duration::ZERO,
             due: now,
             chases: 0,
@@ -75,9 +82,27 @@ impl Attempt {
         self.partial.missing().count_ones() as usize
     }
 
-    /// The request for what has not come.
-    pub(crate) fn request(&self, block: BlockId, segment: u16) -> (ValidatorId, BlockRequest) {
-        (self.source, BlockRequest::Segment { block, segment, chunks: self.partial.missing() })
+    /// The request for what has not come, or for a `burst` of it.
+    pub(crate) fn request(
+        &mut self,
+        block: BlockId,
+        segment: u16,
+        burst: &Burst,
+    ) -> (ValidatorId, BlockRequest) {
+        self.asked = burst.first_of(self.partial.missing());
+        (self.source, BlockRequest::Segment { block, segment, chunks: self.asked })
+    }
+
+    /// Whether all chunks that were asked for have come, and others are yet to be asked for.
+    pub(crate) fn can_continue(&self) -> bool {
+        let missing = self.partial.missing();
+        missing != 0 && missing & self.asked == 0
+    }
+
+    /// Begins to wait for those others.
+    pub(crate) fn go_on(&mut self, now: Time) {
+        self.begin(now, self.round_trip, self.is_bulk);
+        self.is_continued = true;
     }
 
     /// Takes a reply of the source, and says if that ends the attempt.
@@ -112,10 +137,10 @@ impl Attempt {
         self.due = self.due.min(now + CHASE_SLACK);
     }
 
-    /// Gives the source another round trip if most of the segment came, and says whether it did. A liar that drips can
-    /// thus hold a segment for only three.
+    /// Gives the source another round trip if most of the segment came, or a whole burst, and says whether it did. A liar
+    /// that drips can thus hold a segment for only three for each burst.
     pub(crate) fn renew(&mut self, now: Time) -> bool {
-        let earned = self.chases < MAX_CHASES && self.is_mostly_here();
+        let earned = self.chases < MAX_CHASES && (self.is_mostly_here() || self.is_continued);
         if earned {
             let slack = if self.is_bulk { CHASE_SLACK + BULK_PATIENCE } else { CHASE_SLACK };
             (self.due, self.chases) = (now + self.round_trip + slack, self.chases + 1);

@@ -13,6 +13,7 @@ use rand::Rng;
 use tidewater_chain::{Batch, BlockId, Hash, Header, MAX_BLOCK_LIMIT, ValidatorId, ValidatorSet};
 
 use crate::attempt::{Attempt, Ending};
+use crate::burst::Burst;
 use crate::{BlockReply, BlockRequest, Pacer, Time, Urn, segment};
 
 /// How often a fetch that lacks sources asks further peers.
@@ -82,6 +83,14 @@ impl Segment {
     }
 }
 
+/// The attempts at each segment that has not come, with its index.
+fn wanted(segments: &mut [Segment]) -> impl Iterator<Item = (u16, &mut Vec<Attempt>)> {
+    (0..).zip(segments).filter_map(|(index, segment)| match segment {
+        Segment::Wanted(attempts) => Some((index, attempts)),
+        Segment::Done(_) => None,
+    })
+}
+
 /// What a reply about a segment showed of its source.
 pub(crate) enum Conduct {
     Delivered,
@@ -104,6 +113,7 @@ pub(crate) struct Fetch {
     segments: Vec<Segment>,
     /// The attempts that were given up, each after its segment.
     overdue: Vec<(u16, Attempt)>,
+    burst: Burst,
     /// When each source last sent a whole segment.
     delivered_at: BTreeMap<ValidatorId, Time>,
     /// It looks for one source more than it has.
@@ -137,14 +147,6 @@ impl Fetch {
     pub(crate) fn is_slow(&self) -> bool {
         let unasked = self.segments.iter().filter(|it| matches!(it, Segment::Wanted(by) if by.is_empty()));
         unasked.count() > SLOW_ROUNDS * self.under_way().count()
-    }
-
-    /// The attempts at each segment that has not come, with its index.
-    fn wanted(&mut self) -> impl Iterator<Item = (u16, &mut Vec<Attempt>)> {
-        (0..).zip(&mut self.segments).filter_map(|(index, segment)| match segment {
-            Segment::Wanted(attempts) => Some((index, attempts)),
-            Segment::Done(_) => None,
-        })
     }
 
     /// The header and the segments, once all have come.
@@ -207,6 +209,8 @@ impl Fetch {
         let (asked_at, is_bulk, datagrams) = (attempt.at, attempt.is_bulk, attempt.datagrams());
         if refusing {
             pacer.on_refused(from, datagrams);
+            // A segment that takes many requests would seldom get through without one refusal.
+            self.overdue.extend(self.burst.is_reduced().then_some((index, attempt)));
             return Some(Conduct::Busy);
         }
         let round_trip = attempt.answered_after?;
@@ -214,6 +218,7 @@ impl Fetch {
         *segment = Segment::Done(Arc::new(batch));
         self.overdue.retain(|&(of, _)| of != index);
         self.delivered_at.insert(from, now);
+        self.burst.on_delivered();
         match is_bulk {
             true => pacer.on_delivered(from, datagrams, round_trip),
             false => self.hurry_stragglers(now, from, asked_at),
@@ -223,7 +228,7 @@ impl Fetch {
 
     /// Waits no longer for the last few segments that were asked of `source` at `at`, of which nothing much has come.
     fn hurry_stragglers(&mut self, now: Time, source: ValidatorId, at: Time) {
-        let attempts = self.wanted().flat_map(|(_, attempts)| attempts);
+        let attempts = wanted(&mut self.segments).flat_map(|(_, attempts)| attempts);
         let stragglers = attempts.filter(|it| (it.source, it.at) == (source, at) && !it.is_mostly_here());
         let stragglers: Vec<_> = stragglers.take(STRAGGLERS + 1).collect();
         if stragglers.len() <= STRAGGLERS {
@@ -236,7 +241,8 @@ impl Fetch {
         self.sources.remove(&liar);
         self.asked.remove(&liar);
         self.overdue.retain(|(_, attempt)| attempt.source != liar);
-        self.wanted().for_each(|(_, attempts)| attempts.retain(|attempt| attempt.source != liar));
+        wanted(&mut self.segments)
+            .for_each(|(_, attempts)| attempts.retain(|attempt| attempt.source != liar));
     }
 
     /// Asks further peers for the header, more of them each time that nobody has answered.
@@ -301,6 +307,22 @@ impl Fetch {
         free.into_iter().chain(passed_over.into_iter().map(|(_, peer)| peer)).take(count).collect()
     }
 
+    /// Asks for the next chunks of those that have sent a whole burst, even if they had been given up.
+    pub(crate) fn go_on(&mut self, now: Time, block: BlockId, requests: &mut Requests) {
+        for (index, attempt) in self.overdue.extract_if(.., |(_, attempt)| attempt.can_continue()) {
+            if let Segment::Wanted(attempts) = &mut self.segments[usize::from(index)] {
+                attempts.push(attempt);
+            }
+        }
+        for (index, attempts) in wanted(&mut self.segments) {
+            for attempt in attempts.iter_mut().filter(|attempt| attempt.can_continue()) {
+                self.burst.on_answered();
+                attempt.go_on(now);
+                requests.push(attempt.request(block, index, &self.burst));
+            }
+        }
+    }
+
     /// Asks again for what a late segment lacks, or gives up on its source.
     pub(crate) fn chase(
         &mut self,
@@ -310,7 +332,7 @@ impl Fetch {
         requests: &mut Requests,
     ) {
         let (grace, mut stalled) = (pacer.grace(), Vec::new());
-        for (index, attempts) in self.wanted() {
+        for (index, attempts) in wanted(&mut self.segments) {
             let has_stalled = |attempt: &mut Attempt| {
                 if !attempt.is_late(now, grace) {
                     return false;
@@ -319,7 +341,7 @@ impl Fetch {
                     pacer.on_overdue(attempt.source, attempt.datagrams(), attempt.missing());
                 }
                 let again = attempt.renew(now);
-                requests.extend(again.then(|| attempt.request(block, index)));
+                requests.extend(again.then(|| attempt.request(block, index, &self.burst)));
                 !again
             };
             stalled.extend(attempts.extract_if(.., has_stalled).map(|attempt| (index, attempt)));
@@ -329,6 +351,9 @@ impl Fetch {
         for (_, attempt) in stalled.iter().filter(|(_, attempt)| !is_alive(attempt)) {
             self.sources.remove(&attempt.source);
             stallers.insert(attempt.source, now);
+        }
+        if stalled.iter().any(|(_, attempt)| attempt.answered_after.is_some()) {
+            self.burst.on_cut_short(now);
         }
         self.overdue.extend(stalled);
     }
@@ -367,8 +392,9 @@ impl Fetch {
             let room = room
                 .min(quota.saturating_sub(*busy))
                 .min(share.saturating_sub(self.under_way().filter(|it| it.source == source).count()));
-            let mut open: Vec<_> =
-                self.wanted().filter(|(_, attempts)| attempts.iter().all(|it| it.source != source)).collect();
+            let mut open: Vec<_> = wanted(&mut self.segments)
+                .filter(|(_, attempts)| attempts.iter().all(|it| it.source != source))
+                .collect();
             open.sort_by_key(|(_, attempts)| attempts.len());
             for (index, attempts) in open.into_iter().take(room) {
                 let Some(left) = spare.checked_sub(usize::from(!attempts.is_empty())) else { break };
@@ -386,7 +412,7 @@ impl Fetch {
                         None => Attempt::new(now, source, &header, index),
                     };
                 attempt.begin(now, round_trip, want.is_bulk);
-                requests.push(attempt.request(want.block, index));
+                requests.push(attempt.request(want.block, index, &self.burst));
                 attempts.push(attempt);
                 *busy += 1;
             }

@@ -65,6 +65,7 @@ impl Fetcher {
         let (mut load, mut duties) = (Tally::new(), Tally::new());
         for (&block, fetch) in &mut self.fetches {
             fetch.involved().for_each(|peer| *duties.entry(peer).or_default() += 1);
+            fetch.go_on(now, block, &mut requests);
             fetch.chase(now, block, (&mut self.stallers, &mut self.pacer), &mut requests);
             fetch.under_way().for_each(|attempt| *load.entry(attempt.source).or_default() += 1);
         }

@@ -11,6 +11,7 @@
 mod assembly;
 mod attempt;
 mod budget;
+mod burst;
 mod code;
 mod contents;
 mod desk;
@@ -33,6 +34,7 @@ mod urn;
 pub use assembly::{Accepted, Arrivals, Assembler, MAX_SLICES, Refusal, Via};
 pub use attempt::BULK_PATIENCE;
 pub use budget::Budget;
+pub use burst::Burst;
 pub use code::{CodedSlice, MAX_NEEDED, Rebuild, Redundancy};
 pub use contents::{Basis, Contents};
 pub use desk::{Desk, Limits};

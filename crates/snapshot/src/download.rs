@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use tidewater_chain::merkle;
 use tidewater_chain::{Hash, Manifest, ValidatorId};
-use tidewater_rotor::{Pacer, Time};
+use tidewater_rotor::{Burst, Pacer, Time};
 
 use crate::message::{GROUP, TIER_LEVELS, top_tier};
 use crate::sources::Sources;
@@ -52,6 +52,7 @@ pub struct Download {
     asked: BTreeMap<GroupId, Asked>,
     sources: Sources,
     pacer: Pacer,
+    burst: Burst,
     moved_at: Time,
 }
 
@@ -61,7 +62,7 @@ impl Download {
         let tier = top_tier(manifest.pages);
         let padding = merkle::depth(manifest.pages as usize)..usize::from(tier) * TIER_LEVELS;
         let top = padding.fold(manifest.root, |hash, _| merkle::node(&hash, &Hash::ZERO));
-        let (groups, unasked, asked, sources, pacer) = Default::default();
+        let (groups, unasked, asked, sources, pacer, burst) = Default::default();
         let pages = vec![Vec::new(); manifest.pages as usize];
         let mut download = Self {
             manifest,
@@ -73,6 +74,7 @@ impl Download {
             asked,
             sources,
             pacer,
+            burst,
             moved_at: now,
         };
         download.want((tier, 0), vec![top]);
@@ -119,12 +121,12 @@ impl Download {
         // The higher tiers go first, for the lower ones wait for them.
         while let Some(&id @ (tier, group)) = self.unasked.last()
             && let Some(Group { missing, .. }) = self.groups.get(&id)
-            && let Some(peer) = self.sources.engage(&mut self.pacer, missing.count_ones() as usize)
+            && let places = self.burst.first_of(*missing)
+            && let Some(peer) = self.sources.engage(&mut self.pacer, places.count_ones() as usize)
         {
             self.unasked.remove(&id);
-            self.asked.insert(id, Asked { peer, places: *missing, at: now, answered_after: None });
-            requests
-                .push((peer, Request { height: self.manifest.header.height, tier, group, places: *missing }));
+            self.asked.insert(id, Asked { peer, places, at: now, answered_after: None });
+            requests.push((peer, Request { height: self.manifest.header.height, tier, group, places }));
         }
         requests
     }
@@ -161,6 +163,7 @@ impl Download {
         }
         group.missing &= !(1 << place);
         self.moved_at = now;
+        self.burst.on_answered();
         // Fragments leave in order, so what has not come before the last is lost.
         let is_last = self.asked.get_mut(&id).filter(|asked| asked.peer == from).is_some_and(|asked| {
             asked.answered_after.get_or_insert(now - asked.at);
@@ -188,7 +191,11 @@ impl Download {
     fn settle(&mut self, now: Time, id: GroupId) {
         let missing = self.groups[&id].missing;
         if let Some(Asked { peer, places, answered_after, .. }) = self.asked.remove(&id) {
-            let [asked, lacking] = [places, missing].map(|it| it.count_ones() as usize);
+            let [asked, lacking] = [places, missing & places].map(|it| it.count_ones() as usize);
+            match lacking {
+                0 => self.burst.on_delivered(),
+                _ => self.burst.on_cut_short(now),
+            }
             if !self.pacer.on_overdue(peer, asked, lacking)
                 && let Some(round_trip) = answered_after
             {

@@ -208,6 +208,26 @@ fn a_download_survives_liars_and_loss_and_blames_only_for_forgeries() {
     }
 }
 
+/// The kernel may queue an answer as one packet, which a short queue drops whole.
+#[test]
+fn a_download_gets_through_queues_that_drop_every_long_answer() {
+    let image = World::new(1).image_after(30, 60);
+    for (room, most_secs) in [(26, 3), (8, 6), (1, 20)] {
+        let (mut now, mut download) = (Time::ZERO, Download::new(Time::ZERO, image.manifest(), TIMEOUT));
+        while !download.is_done() {
+            now += TICK;
+            assert!(now < Time::from_secs(most_secs), "it is held up by queues of {room} datagrams");
+            for (peer, request) in download.poll(now, |_| vec![0, 1, 2]) {
+                for fragment in Some(image.answer(request)).filter(|it| it.len() <= room).unwrap_or_default()
+                {
+                    download.on_fragment(now, peer, fragment).unwrap();
+                }
+            }
+        }
+        assert_eq!(download.into_pages(), pages(&image));
+    }
+}
+
 #[test]
 fn no_request_is_too_wild_to_answer() {
     let image = World::new(1).image_after(30, 60);

@@ -1,6 +1,6 @@
 //! Bugs that are open. Each test asserts what should hold, and is expected to fail. The README lists them.
 
-use tidewater_archive::{Message, Parcel};
+use tidewater_archive::{Answer, Message, Parcel, Question};
 
 use crate::world::World;
 
@@ -45,4 +45,19 @@ fn blocks_are_dropped_while_most_peers_are_yet_to_be_upgraded() {
     let mut world = crate::last_copies::with_one_upgraded();
     world.run_for(60.0);
     assert!(world.members[0].disk.first > 1, "nothing is dropped");
+}
+
+/// The kernel may queue an answer's chunks as one packet, which a queue of 37 kB drops whole.
+#[test]
+#[should_panic(expected = "the old block does not get through short queues")]
+fn an_old_block_comes_through_queues_that_drop_every_long_answer() {
+    let is_given = |transfers| {
+        let mut world = World::archived(&[1; 5], &[transfers; 4]);
+        for member in &mut world.members {
+            member.lie = |messages| messages.truncate(if messages.len() > 26 { 0 } else { 26 });
+        }
+        (0..3).any(|_| matches!(world.ask(0, Question::Block(1)), Answer::Block(..)))
+    };
+    assert!(is_given(50), "far worse than is known: not even a small block comes");
+    assert!(is_given(2_000), "the old block does not get through short queues");
 }

@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use rand::Rng;
 use tidewater_chain::{Block, Header, ValidatorId};
-use tidewater_rotor::{BlockReply, Fetched, Fetcher, Want};
+use tidewater_rotor::{BlockReply, BlockRequest, Fetched, Fetcher, Want};
 
 use crate::fetching::{block, want};
 use crate::fixture::{TEST, ms, rng};
@@ -35,6 +35,10 @@ struct Machine {
     paused_ms: u64,
     /// Each source's uplink drops what would wait longer.
     source_queue_ms: Option<f64>,
+    /// It queues an answer's chunks as one packet, as with segmentation offload, and so drops all or none.
+    offloads: bool,
+    /// The share of the requests for segments that sources refuse.
+    refused: f64,
 }
 
 #[derive(Debug, Default)]
@@ -51,7 +55,7 @@ fn fetch(lines: Lines, count: u64) -> Report {
 }
 
 fn fetch_on(machine: Machine, sources: usize, lines: Lines, count: u64) -> Report {
-    let mut luck = rng(2);
+    let (mut luck, mut moods) = (rng(2), rng(3));
     let (chain_id, first) = (TEST.chain.id(), block(6_400));
     let in_slot = |slot| Block::seal(&chain_id, slot, &Header::GENESIS, 1, first.body().clone());
     let blocks = BTreeMap::from_iter((1..=count).map(in_slot).map(|block| (block.id(), block)));
@@ -83,9 +87,18 @@ fn fetch_on(machine: Machine, sources: usize, lines: Lines, count: u64) -> Repor
             if now % 20 == 0 { fetcher.poll(ms(now), &wants, &peers, &mut rng) } else { Vec::new() };
         for (to, request) in requests.into_iter().filter(|_| !luck.random_bool(machine.unsent)) {
             fetcher.on_round_trip(to, Duration::from_millis(ROUND_TRIP_MS as u64));
-            for reply in request.answer(&blocks[&request.block()]) {
-                let free_at = &mut free_at[usize::from(to)];
-                if machine.source_queue_ms.is_some_and(|most| *free_at > now as f64 + most) {
+            let replies = match request {
+                BlockRequest::Segment { block, segment, .. } if moods.random_bool(machine.refused) => {
+                    vec![BlockReply::Busy { block, segment }]
+                }
+                _ => request.answer(&blocks[&request.block()]),
+            };
+            let free_at = &mut free_at[usize::from(to)];
+            let all_queued_at = free_at.max(now as f64) + replies.len() as f64 * (lines.of)(to);
+            for reply in replies {
+                let is_offloaded = machine.offloads && matches!(reply, BlockReply::Chunk { .. });
+                let queued_at = if is_offloaded { all_queued_at } else { *free_at };
+                if machine.source_queue_ms.is_some_and(|most| queued_at > now as f64 + most) {
                     continue;
                 }
                 *free_at = free_at.max(now as f64) + (lines.of)(to);
@@ -155,26 +168,47 @@ fn a_machine_that_drops_datagrams_at_any_pace_does_not_stay_at_the_least_window(
     for (unsent, paused_ms, most_ms) in [(0.2, 0, 15_000), (0.3, 300, 25_000)] {
         let lines = Lines { ours: 0.05, of: |_| 0.02, hiccup_ms: 400.0, detour_ms: 0.0 };
         let report =
-            fetch_on(Machine { unsent, deaf_ms: 80, paused_ms, source_queue_ms: None }, SOURCES, lines, 20);
+            fetch_on(Machine { unsent, deaf_ms: 80, paused_ms, ..Machine::default() }, SOURCES, lines, 20);
         assert!(report.took_ms < most_ms && report.waste < 1.5, "{report:?}");
     }
 }
 
 /// On uplinks of 3 Mbit/s. One alone would carry the block in 3 s.
-fn fetch_through_queues_of(ms: f64) -> Report {
+fn fetch_through_queues_of(ms: f64, machine: Machine, sources: usize) -> Report {
     let lines = Lines { ours: 0.01, of: |_| 3.6, hiccup_ms: 0.0, detour_ms: 0.0 };
-    fetch_on(Machine { source_queue_ms: Some(ms), ..Machine::default() }, 7, lines, 1)
+    fetch_on(Machine { source_queue_ms: Some(ms), ..machine }, sources, lines, 1)
 }
 
 #[test]
 fn a_block_is_fetched_through_queues_that_hold_most_of_a_segment() {
-    let report = fetch_through_queues_of(100.0);
+    let report = fetch_through_queues_of(100.0, Machine::default(), 7);
     assert!(report.took_ms < 6_000, "{report:?}");
 }
 
-/// A known issue: a segment leaves in one burst.
 #[test]
-#[should_panic(expected = "1 blocks are lacking after a minute")]
 fn a_block_is_fetched_through_queues_that_drop_most_of_a_segment() {
-    fetch_through_queues_of(10.0);
+    for sources in [7, SOURCES] {
+        let report = fetch_through_queues_of(10.0, Machine::default(), sources);
+        assert!(report.took_ms < 30_000, "{sources} sources: {report:?}");
+    }
+}
+
+#[test]
+fn a_block_is_fetched_through_queues_that_drop_a_segment_whole() {
+    for (queue_ms, sources, most_ms) in
+        [(100.0, 1, 15_000), (100.0, 7, 7_000), (40.0, SOURCES, 12_000), (10.0, 7, 50_000)]
+    {
+        let report =
+            fetch_through_queues_of(queue_ms, Machine { offloads: true, ..Machine::default() }, sources);
+        assert!(report.took_ms < most_ms, "{sources} queues of {queue_ms} ms: {report:?}");
+    }
+}
+
+#[test]
+fn refusals_and_lost_requests_do_not_undo_what_has_come_through_short_queues() {
+    for (refused, unsent) in [(0.1, 0.0), (0.0, 0.1)] {
+        let machine = Machine { offloads: true, refused, unsent, ..Machine::default() };
+        let report = fetch_through_queues_of(20.0, machine, 7);
+        assert!(report.took_ms < 25_000, "{machine:?}: {report:?}");
+    }
 }
