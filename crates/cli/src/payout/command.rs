@@ -288,8 +288,8 @@ impl Payout {
         let undecided = if run.knows_unpaid.get() { run.places(is_signed).len() } else { lines - paid };
         ended.and(written).map_err(|error| {
             anyhow!(
-                "{error:#}\nOf {lines} lines, {paid} are paid, {undecided} undecided and {} unpaid. Run the same command \
-                 again, and pay no undecided line in any other way.",
+                "{error:#}\nOf {lines} lines, {paid} are paid, {undecided} undecided and {} unpaid. Mend any cause \
+                 that is named above, and run it again. Pay no undecided line in any other way.",
                 lines - paid - undecided
             )
         })?;
