@@ -583,3 +583,5 @@ The first 47 are numbered by their harm, worst first. Those that are still open 
 - [397. A node that was behind made a majority with retired keys](bugs/bug-397-stale-node-ends-the-survey.md)
 - [398. `pay` sent a line again that had been paid by hand, while its own transfer lived](bugs/bug-398-hand-payment-beside-a-live-transfer.md)
 - [402. A forked child kept a lock that its parent had closed](bugs/bug-402-a-child-keeps-a-lock.md)
+- [413. In a stall that only `restore` ends, every status said "It needs only time"](bugs/bug-413-stall-needs-only-time.md)
+- [414. A sound restart warned, and a follower did not say how it checks signatures](bugs/bug-414-two-false-lines-in-logs.md)

@@ -145,7 +145,8 @@ impl Follower {
         let verifier = Arc::new(RememberingVerifier::new(chain.clone()));
         let server =
             Server::start(listener, Service::new(verifier, archive, progress, handle), notices, &halt)?;
-        tracing::info!(chain = %chain.id(), height, api = %server.address(), "started");
+        let signatures = tidewater_ed25519::backend();
+        tracing::info!(chain = %chain.id(), height, api = %server.address(), signatures, "started");
         Ok(Self { server, threads, halt })
     }
 

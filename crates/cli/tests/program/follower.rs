@@ -102,3 +102,18 @@ fn after_a_long_pause_no_node_gives_an_old_balance() {
         assert!(body["code"] == "catching_up" || body["height"].as_u64() >= reached, "{body}");
     }
 }
+
+#[test]
+fn a_follower_logs_that_it_checks_signatures_with_the_library_alone() {
+    let (folder, port) = (Folder::new(), free_ports(2));
+    let _devnet = folder.devnet(1, port);
+    let follow =
+        format!("follow --portable-signatures --api 127.0.0.1:{} --sources 127.0.0.1:{port}", port + 2);
+    let _follower = folder.spawn(&follow, "follower.log");
+    let started = || {
+        let log = folder.read("follower.log");
+        log.split_inclusive('\n').find(|it| it.contains("started") && it.ends_with('\n')).map(str::to_owned)
+    };
+    eventually("a start", || started().is_some());
+    assert!(started().unwrap().contains(r#"signatures="portable""#), "{:?}", started());
+}
