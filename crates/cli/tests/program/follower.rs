@@ -107,8 +107,10 @@ fn after_a_long_pause_no_node_gives_an_old_balance() {
 fn a_follower_logs_that_it_checks_signatures_with_the_library_alone() {
     let (folder, port) = (Folder::new(), free_ports(2));
     let _devnet = folder.devnet(1, port);
-    let follow =
-        format!("follow --portable-signatures --api 127.0.0.1:{} --sources 127.0.0.1:{port}", port + 2);
+    let follow = format!(
+        "follow --portable-signatures --data-dir mine --api 127.0.0.1:{} --sources 127.0.0.1:{port}",
+        port + 2
+    );
     let _follower = folder.spawn(&follow, "follower.log");
     let started = || {
         let log = folder.read("follower.log");
