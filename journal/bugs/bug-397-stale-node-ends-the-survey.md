@@ -3,7 +3,7 @@
 **Found** by the model that fixed bug 378, as it asked whether that fix could let retired keys through. The fault was there without it.
 
 **How it showed.** A client knew only the genesis, and had three nodes: one with the founders' retired keys, an honest one that had missed their retirement, and an honest one that took 300 ms. It took the founders' forged block, in Rust and in TypeScript. It is meant to wait nine slots for an honest node.
-It was shown with the tests' nodes, and not with real processes.
+That was with the tests' nodes. With real processes, `sync_epochs` missed a change beside a relay that hid it and a validator that was cut off. It finds the change without that validator, and with the fix.
 
 **The cause.** The survey of epochs ended once more than half had answered, whatever they said of themselves. The client then took the founders for the latest committee, and put their block to nobody.
 
