@@ -99,6 +99,8 @@ struct Held {
     file: Arc<Locked>,
     inode: (u64, u64),
     seal: Seal,
+    /// Tells the file from others, under either seal.
+    id: u32,
     mark: Option<Mark>,
     /// Whether it showed a vote when we took it, be it under another file's seal or another boot's.
     had_vote: bool,
@@ -122,11 +124,16 @@ impl Held {
             file: Arc::new(file),
             inode: inode(&found),
             seal: if place.is_on_device { for_device } else { for_boot },
+            id: for_device.mask,
             mark: bytes.as_ref().and_then(|it| for_boot.open(it).or_else(|| for_device.open(it))),
             had_vote: bytes.as_ref().is_some_and(|it| Mark::shows_vote(it)),
             is_unreadable: bytes.is_none(),
             has_synced: false,
         })
+    }
+
+    fn says(&self) -> Option<Count> {
+        self.mark.map(|mark| Count::of(self.id, mark))
     }
 
     fn shows_vote(&self) -> bool {
@@ -151,14 +158,23 @@ impl AnchorLock {
         let (place, seeds, reads) =
             (Place::new(owner, folder)?, Seeds::new(owner, folder)?, folder.reads.clone());
         let mut held = Held::take(&place, seeds, &reads, purpose)?;
-        let tally = Tally::read(&place.dir, &place.path, owner.key_id())?;
+        let mut tally = Tally::read(&place, owner.key_id())?;
         let (file, folder) =
             (held.file.metadata().context("read", &place.path)?, super::folder_id(folder.label.salt));
-        let says = held.mark.map(|it| Count::of(held.seal.mask, it));
+        // Release 0.2.0 keeps no tally. But each write gives the file the same two times, and a restore can set only one.
+        let is_touched = (file.mtime(), file.mtime_nsec()) != (file.ctime(), file.ctime_nsec());
+        let says = held.says();
+        let is_belied = says.is_some_and(|it| tally.belies(it, is_touched));
+        if let (Purpose::Run, Some(says)) = (purpose, says) {
+            if place.is_on_device {
+                held.file.sync_data().context("sync", &place.path)?;
+            }
+            tally.settle(says, is_belied)?;
+        }
         if purpose == Purpose::Init && says.is_some_and(|it| tally.is_of_another_key(it)) {
             (held.mark, held.had_vote) = (None, false);
         }
-        if let Some(mark) = held.mark.as_mut().filter(|_| says.is_some_and(|it| tally.belies(it, &file))) {
+        if let Some(mark) = held.mark.as_mut().filter(|_| is_belied) {
             tracing::warn!(path = %place.path.display(), "an old copy was written over the anchor, or its owner or mode was set since release 0.2.0 wrote it, so it vouches for nothing");
             (mark.is_left_behind, mark.has_voted) = (true, true);
         }
@@ -216,18 +232,20 @@ impl AnchorLock {
 
     pub(super) fn write(&self, mark: Mark) -> Result<()> {
         let mut tally = self.tally.lock();
-        let (count, unsynced) = {
-            let mut guard = self.renewed();
-            let held = guard.as_mut().map_err(|error| error.clone())?;
-            let count = Count::of(held.seal.mask, mark);
-            tally.make_way(count)?;
-            self.store(held, mark)?;
-            // The mark before our first may be one that outlasts a reboot, and no power cut may bring that back.
-            let is_first = !std::mem::replace(&mut held.has_synced, true);
-            (count, (self.place.is_on_device || is_first).then(|| held.file.clone()))
-        };
-        // Without the mutex, for which every signature waits.
-        unsynced.map_or(Ok(()), |file| self.sync(&file)).map(|()| tally.follow(count))
+        let counts = |held: &Held| (held.says(), Count::of(held.id, mark));
+        let (says, next) = self.renewed().as_ref().map(counts).map_err(Error::clone)?;
+        tally.write(says, next, || {
+            let unsynced = {
+                let mut guard = self.renewed();
+                let held = guard.as_mut().map_err(|error| error.clone())?;
+                self.store(held, mark)?;
+                // The mark before our first may be one that outlasts a reboot, and no power cut may bring that back.
+                let is_first = !std::mem::replace(&mut held.has_synced, true);
+                (self.place.is_on_device || is_first).then(|| held.file.clone())
+            };
+            // Without the mutex, for which every signature waits.
+            unsynced.map_or(Ok(()), |file| self.sync(&file))
+        })
     }
 
     fn store_and_sync(&self, held: &mut Held, mark: Option<Mark>) -> Result<()> {
