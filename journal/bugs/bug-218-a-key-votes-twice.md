@@ -58,6 +58,7 @@ A model that tested this still forked the chain in two ways. One put back only t
 The other restored beside a tally that a run of 0.2.0 had left behind. So the times now decide unless the tally is level with the anchor. `an_anchor_that_is_put_back_to_a_log_…` and `an_anchor_whose_times_or_mode_were_set_…` cover the two.
 It also showed the cost above, with the `chown` that the package prints. We keep that wait rather than the fork, and the package and the guide now give the order of steps that avoids it.
 A tally also belies a sound anchor if 0.2.0 has since run on an older backup, for that looks just like a restore. So the way back to 0.2.0 now removes the tally.
+The next tester found three more faults in these rules, so [one invariant](../the-anchors-tally.md) has replaced them.
 
 **Looked at again, and not done.**
 

@@ -20,6 +20,7 @@ use crate::Config;
 
 /// For how long a look at the room holds, while nothing is dropped.
 const ROOM_INTERVAL: Duration = Duration::from_secs(1);
+const WARNING_INTERVAL: Duration = Duration::from_secs(600);
 
 /// Which blocks stay whole in the log.
 #[derive(Debug, Clone, Copy)]
@@ -73,11 +74,21 @@ pub(super) struct Holdings<'a> {
     retained_bytes: Option<u64>,
     /// From which block on the room was measured, and when.
     measured: Option<(Height, Instant)>,
+    warned_of_room_at: Option<Instant>,
 }
 
 impl<'a> Holdings<'a> {
     pub(super) fn new(node: &'a Handle, shares: Shares, rescued: Rescued, samples: Samples) -> Self {
-        Self { node, shares, rescued, samples, room: None, retained_bytes: None, measured: None }
+        Self {
+            node,
+            shares,
+            rescued,
+            samples,
+            room: None,
+            retained_bytes: None,
+            measured: None,
+            warned_of_room_at: None,
+        }
     }
 
     /// Checks a block from the operator. One that our chain lacks goes to the validator, and any other is kept among the
@@ -146,7 +157,15 @@ impl Disk for Holdings<'_> {
         let Some(free) = self.node.archive.measure_free_bytes() else { return Space::Ample };
         let (chain, log) = (&self.node.chain, self.room.map_or(0, |it| it.held + it.returning));
         let full_volume = volume_blocks(chain) * chain.scaled((DEFAULT_BLOCK_LIMIT * TRANSFER_BYTES) as u64);
-        space(Room { free, returning: 0, held: log, daily: 0 }, full_volume, promised)
+        let space = space(Room { free, returning: 0, held: log, daily: 0 }, full_volume, promised);
+        if space != Space::Ample && self.warned_of_room_at.is_none_or(|at| at.elapsed() >= WARNING_INTERVAL) {
+            tracing::warn!(
+                free_mb = free >> 20,
+                "new shares of old blocks, and so any hand-over, are held back until the disk has more room"
+            );
+            self.warned_of_room_at = Some(Instant::now());
+        }
+        space
     }
 
     fn next_rescued(&self, height: Height) -> Option<Height> {
@@ -263,6 +282,14 @@ mod tests {
             [with(1000, 0), with(500, 0), with(500, 600)],
             [Space::Ample, Space::Scant, Space::Exhausted]
         );
+    }
+
+    /// A known issue. The room must hold three full volumes, though those of a quiet chain are small.
+    #[test]
+    #[should_panic(expected = "left: Scant")]
+    fn a_small_hand_over_has_ample_space_on_a_small_disk_that_is_nearly_empty() {
+        let room = Room { free: 693 << 20, returning: 0, held: 7 << 20, daily: 0 };
+        assert_eq!(space(room, 245 << 20, 1 << 20), Space::Ample);
     }
 
     #[test]

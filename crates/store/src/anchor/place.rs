@@ -185,7 +185,8 @@ impl Place {
             false => "belongs to another user".into(),
         };
         // The command would end a validator that is running as that user.
-        let problem = format!("{problem}. Run this as that user, or else stop all its validators first");
+        let problem =
+            format!("{problem}. Run this as that user if you can. If not, stop that user's validators");
         unfit(path, &problem, format!("chown -R {} {}/", self.user, self.dir.display()))
     }
 

@@ -93,6 +93,7 @@ fn a_backup_from_before_a_change_of_user_is_found_to_be_old() {
     let change_to = |machine: &mut Machine, user| {
         machine.start(user);
         is_refused(&mut machine.0, "belongs to another user");
+        assert!(machine.0.folder.read("0.log").contains("stop that user's validators; run"));
         machine.obey(&machine.0.folder.read("0.log"));
     };
     change_to(&mut machine, SECOND);
