@@ -210,6 +210,7 @@ A page called *attacked* tells of an attempt to break a design, and is listed af
 - [Restored backups](restored-backups.md): two more forks, 80% of answers, and the operator's word; partly *replaced*
 - [One anchor, in one place](one-anchor.md): `/run/tidewater`, no signature without its lock, and how local chains do without root
 - [The one anchor, attacked](one-anchor-attacked.md): the forks that a second model found, the note that came back, and what stays open
+- [The anchor's tally](the-anchors-tally.md): one invariant for restores, kills and power cuts, and what it costs on a device
 - [Answers after everyone has lost power](receipts-and-power-cuts.md): why no answer trails a receipt
 
 ## Clients and operators
@@ -583,5 +584,10 @@ The first 47 are numbered by their harm, worst first. Those that are still open 
 - [397. A node that was behind made a majority with retired keys](bugs/bug-397-stale-node-ends-the-survey.md)
 - [398. `pay` sent a line again that had been paid by hand, while its own transfer lived](bugs/bug-398-hand-payment-beside-a-live-transfer.md)
 - [402. A forked child kept a lock that its parent had closed](bugs/bug-402-a-child-keeps-a-lock.md)
+- [403. An anchor that was restored twice vouched again](bugs/bug-403-anchor-restored-twice.md)
+- [404. After one restored backup, a kill made a sound anchor "an old copy"](bugs/bug-404-sound-anchor-belied.md)
+- [405. The anchor of a log that the tally had never seen vouched after `cp`](bugs/bug-405-a-log-with-no-tally.md)
+- [406. The advice of `init` ended the validator that ran on the same machine](bugs/bug-406-advice-ends-a-validator.md)
+- [407. With under 0.7 GB free no hand-over begins, however small it is](bugs/bug-407-small-disks-release-no-leaver.md)
 - [413. In a stall that only `restore` ends, every status said "It needs only time"](bugs/bug-413-stall-needs-only-time.md)
 - [414. A sound restart warned, and a follower did not say how it checks signatures](bugs/bug-414-two-false-lines-in-logs.md)
