@@ -135,21 +135,56 @@ fn a_sudden_overload_costs_no_two_leaders_in_a_row() {
     }
 }
 
-/// The line carries about 330 transfers a block, and the load takes 280 of them.
 #[test]
-fn a_long_backlog_does_not_bring_an_overload_back_on_a_line_with_little_room() {
+fn the_blocks_that_begin_an_overload_of_a_shared_line_are_final_in_one_round() {
+    let load = [(8.0, 900.0), (4.0, 6000.0), (4.0, 300.0)].map(|(seconds, rate)| Step { seconds, rate });
+    let scenario =
+        Scenario { validators: 8, load: load.to_vec(), drain_seconds: 1.0, ..scenario("burst-shared.toml") };
+    let options = Options { threads: 2.try_into().ok(), ..Options::default() };
+    let play = |seed| forecast::run(Scenario { seed, ..scenario.clone() }, &options).unwrap();
+    for (seed, forecast) in (1..).zip(on_each_seed(play)) {
+        let percent = forecast.figures["one_round_percent"].as_f64().unwrap();
+        assert!(percent >= 100.0, "in seed {seed}, only {percent}% of the blocks were final in one round");
+    }
+}
+
+/// The line carries about 330 transfers a block, and the load takes 280 of them.
+fn long_backlog_on_a_line_with_little_room() -> Scenario {
     let load = [(15.0, 700.0), (6.0, 5000.0), (80.0, 700.0)].map(|(seconds, rate)| Step { seconds, rate });
     let forecast = Some(Machines { per_machine: 8, machine_mbit: Some(16), ..Machines::default() });
-    let scenario = Scenario {
+    Scenario {
         validators: 8,
         load: load.to_vec(),
         expiry_blocks: 250,
         forecast,
         ..scenario("burst-shared.toml")
-    };
-    for forecast in as_written(scenario) {
+    }
+}
+
+#[test]
+fn a_long_backlog_does_not_bring_an_overload_back_on_a_line_with_little_room() {
+    for forecast in as_written(long_backlog_on_a_line_with_little_room()) {
         let percent = forecast.figures["honest_slots_skipped_percent"].as_f64().unwrap();
         assert!(percent <= 8.0, "{percent}% of the slots were skipped");
+    }
+}
+
+/// A known issue. Any change to the validator shifts a seed's run, so it goes on until the first that misses.
+#[test]
+#[should_panic(expected = "the overload came back")]
+fn a_long_backlog_brings_an_overload_back_in_no_seed() {
+    let options = Options { threads: 1.try_into().ok(), ..Options::default() };
+    for seed in [6, 17, 18].into_iter().chain(19..=39) {
+        let scenario = Scenario { seed, ..long_backlog_on_a_line_with_little_room() };
+        let forecast = forecast::run(scenario, &options).unwrap();
+        let percent = forecast.figures["honest_slots_skipped_percent"].as_f64().unwrap();
+        let in_a_row = forecast.honest_leaders_skipped_in_a_row;
+        let skipped = format!("{percent}% of the slots were skipped, and {in_a_row} leaders in a row");
+        assert!(
+            percent <= 12.0 && in_a_row <= 4 && forecast.unanswered == 0,
+            "far worse than is known: {skipped}"
+        );
+        assert!(percent <= 8.0 && in_a_row < 2, "the overload came back: {skipped}");
     }
 }
 
