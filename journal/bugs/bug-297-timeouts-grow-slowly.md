@@ -45,4 +45,4 @@ In forecasts, a shared line then missed in 0 seeds of 24, against 2, and uplinks
 The test is `a_late_block_still_gets_our_vote_…`. `the_blocks_that_begin_an_overload_of_each_uplink_…` is expected to fail.
 Voting after a later window is final gained nothing more in 16 seeds. Holding blocks to 1.5 times the largest recent one halved the skips, but missed in 4 of 16, against 1.
 
-The three overload forecasts were played on 24 seeds each, and left no transfer unanswered. Thin links never cost two leaders in a row. The line that drops did so in seed 22, and skipped 4.8% of the slots on average. The line with little room did so in seeds 6, 17 and 18, and skipped 3.0%. **Its worst seed skipped 10.2%, where its test allows 8%.** No test pins that.
+The three overload forecasts were played on 24 seeds each, and left no transfer unanswered. Thin links never cost two leaders in a row. The line that drops did so in seed 22, and skipped 4.8% of the slots on average. The line with little room did so in seeds 6, 17 and 18, and skipped 3.0%. **Its worst seed skipped 10.2%, where its test allows 8%.** `a_long_backlog_brings_an_overload_back_in_no_seed` plays that seed, and is expected to fail. After [362](bug-362-short-queues.md) it skipped 8.7%.

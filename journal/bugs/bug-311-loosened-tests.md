@@ -21,6 +21,8 @@ Another such model has read every line that has left a test, scenario, oracle or
 | A plain balance just after a receipt | Asked again, beside the one with no barrier |
 | Two copies of a key that cannot hear each other | An expected failure again |
 | The defence against retired keys | One timed test has the client as shipped, with honest nodes 1.5 s away |
+| The blocks that begin an overload of a shared line | Played again in 24 seeds, and passes |
+| `a_large_block_suspends_the_urgent_limit_…` | Requires the exact limit, which is now 2,178 |
 | A return over a thin line | Any other violation fails it, in the seeds up to its first late certificate |
 
 The timed tests add about a minute, and need an idle machine.
@@ -33,7 +35,7 @@ The timed tests add about a minute, and need an idle machine.
 | `crowd` and `overspender` | They run for 420 s, where they had 180 and 60 s to keep their memory from growing |
 | `a_raised_block_limit_holds_…` | Its chain is in memory. It still failed once, which is unexplained |
 | `in_a_stall_a_transfer_is_pending` | It gets `pending` only with `min_height=0`, and sends again after a 429 that took 500 ms |
-| A leader that is back from a pause; two overloads | They play 2 and 4 seeds of 24, and a third overload plays one. **One of them [misses its limit](bug-297-timeouts-grow-slowly.md) in a seed that is left out** |
+| A leader that is back from a pause; two overloads | They play 2 and 4 seeds of 24, and a third overload plays one. **One of them [misses its limit](bug-297-timeouts-grow-slowly.md) in another seed,** which an expected failure plays |
 | 104 scenarios, and the forecasts in `./test` | They play only protocol 1 |
 | Most tests of lying nodes | Their clients have far more patience than the shipped one |
 | The judge | B14 spares a slot that was skipped while its leader was cut off, and D25 lets `/v1/epochs` pass |
@@ -46,7 +48,6 @@ The timed tests add about a minute, and need an idle machine.
 | The lab's clients, in every scenario with faults | They send a failed or lagging validator's backlog again as fast as blocks can carry it, where they kept to twice the load. So fewer transfers expire, and B8 is easier to keep | [94](bug-94-slow-resending.md): the shipped clients do so |
 | The forecast's count of skipped leaders | It spares a slot that was skipped in a partition if its leader learnt that only after the heal, **on whichever side that leader was** | [360](bug-360-forecast-misdates-skips.md) |
 | The judge's D25, and `a_restart_in_a_stall_still_gives_…` | A node with an old or empty disk may give a final block before it has caught up | [294](bug-294-final-blocks-refused.md) |
-| `the_blocks_that_begin_an_overload_…` | It now limits each uplink. Its first case, a shared line, passed in 24 seeds and is no longer played | [297](bug-297-timeouts-grow-slowly.md) |
 | The simulator's follower, and four tests of the real one | It must serve only with more than half of its sources sound, where half was enough. Its answers are judged more strictly | [280](bug-280-half-the-sources.md) |
 | The function `members` of the program's tests | It calls `tidewater validators` again until a barrier passes, where one call had to succeed | [267](bug-267-retired-but-serving.md) |
 | `a_line_that_validators_always_decline_…` | Its replay window is twice as long, which widens the margin for `unpaid`. It no longer retries | [233](bug-233-unpaid-on-a-liars-word.md) |
@@ -62,7 +63,6 @@ The timed tests add about a minute, and need an idle machine.
 |---|---|
 | `an_outage_lifts_a_cut_capacity_…`, `an_outage_keeps_the_capacity_…`, `a_first_loss_early_…` | Deleted with the rules of [292](bug-292-backlog-expires.md)'s first attempt. Nothing now requires that blocks resume at what was carried before an outage, unless the backlog is urgent |
 | `an_urgent_backlog_gets_credit_at_once_…` | Its backlog fell from 2,000 to 1,200, and the credit that it requires from 800 to 250, as the rule was cut back |
-| `a_large_block_suspends_the_urgent_limit_…` | It requires a limit over 2,000, where it required 2,400 |
 | `a_backlog_that_is_too_much_for_the_line_…` | Its stall grew from 20 to 30 s, and its ceiling from 6,000 to 7,000 transfers. The shorter stall is not played |
 | `a_payout_of_many_lines_is_resumed_…` | As an expected failure it had a replay window of 8, and it passes with 32. The window of 8 is played only with slow proofs, and is expected to fail |
 | `removing_the_absent_lets_blocks_go_…` | As an expected failure it had disks with no measure of room, and it passes with ones that say that they are nearly full. It allows 4 new shares, where it allowed 49 |

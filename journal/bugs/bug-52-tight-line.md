@@ -16,7 +16,7 @@
 
 ## What stays open
 
-While a backlog lasts the ceiling grows, and only lost windows tell it that it has gone too far. So they are lost again, on a wider line too. `a_long_backlog_does_not_bring_an_overload_back_on_a_line_with_little_room` is expected to fail.
+While a backlog lasts the ceiling grows, and only lost windows tell it that it has gone too far. So they are lost again, on a wider line too. `a_long_backlog_brings_an_overload_back_in_no_seed` is expected to fail.
 So is the controller's `after_an_overload_blocks_retreat_from_a_loss_that_is_new`, which asks for the very steps back that the ceiling once took.
 
 Three ways to retreat from lost pieces were tried on this line: from 5%, from 25% in two leaders' blocks, and from 21% with no floor. They lost 135, 111 and 80 windows, and left more transfers unanswered. And [liars can feign a loss](bug-25-overload.md#what-the-ceiling-broke).
