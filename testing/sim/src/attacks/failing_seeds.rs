@@ -43,3 +43,8 @@ fn seeds_that_showed_those_two_issues_under_another_timing_pass() {
     assert_passes(1_733_591);
     assert_passes(750_945);
 }
+
+#[test]
+fn blocks_that_leave_with_a_committee_between_two_turnovers_may_be_unavailable() {
+    assert_passes(3_530_301);
+}

@@ -18,6 +18,7 @@ mod endless_snapshot;
 mod example_44;
 mod failing_seeds;
 mod forged_in_the_log;
+mod hasty_leavers;
 mod hidden_parent;
 mod junk_ahead;
 mod known_issues;

@@ -191,13 +191,8 @@ impl<'a> Archives<'a> {
         Ok(())
     }
 
-    /// What the `running` honest members and `leavers` have yet to show before the run may end.
-    pub(super) fn owed(
-        &mut self,
-        now: Micros,
-        running: &[(ValidatorId, &Disk)],
-        mut leavers: impl Iterator<Item = ValidatorId>,
-    ) -> Option<String> {
+    /// What the honest validators that are `running` have yet to show before the run may end.
+    pub(super) fn owed(&mut self, now: Micros, running: &[(ValidatorId, &Disk)]) -> Option<String> {
         let (blocks, last) = (volume_blocks(&self.cluster.chain), self.cluster.chain.latest_epoch());
         if self.plan.succession.as_ref().is_some_and(|it| it.leavers_stop) && self.plan.stakes.contains(&0) {
             let reached = running.iter().map(|(_, disk)| disk.height()).max().unwrap_or(0);
@@ -205,16 +200,18 @@ impl<'a> Archives<'a> {
                 now >= self.plan.heal_at && (0..reached / blocks).any(|it| self.is_lost(it, running));
         }
         (!self.has_lost_blocks).then_some(())?;
+        let (members, leavers): (Vec<_>, Vec<_>) =
+            running.iter().copied().partition(|(id, _)| self.plan.stake_of([id]) > 0);
         if now <= self.plan.heal_at {
-            let dropped = running.iter().map(|(_, disk)| (disk.first() - 1) / blocks);
+            let dropped = members.iter().map(|(_, disk)| (disk.first() - 1) / blocks);
             self.dropped = dropped.fold(self.dropped, Volume::max);
         }
-        let can_drop = self.plan.stake_of(running.iter().map(|(id, _)| id)) > self.plan.under(80);
-        if let Some(id) = leavers.find(|id| can_drop && !self.released.contains(id)) {
+        let can_drop = self.plan.stake_of(members.iter().map(|(id, _)| id)) > self.plan.under(80);
+        if let Some((id, _)) = leavers.iter().find(|(id, _)| can_drop && !self.released.contains(id)) {
             return Some(format!("{id} has not been released"));
         }
         let owed = self.dropped.max(last.first_height.saturating_sub(1) / blocks);
-        running.iter().find_map(|&(id, disk)| {
+        members.iter().find_map(|&(id, disk)| {
             let is_awaited = self.plan.retained(id) <= LONGEST_AWAITED_RETENTION;
             let is_right = |volume| {
                 let (due, held) = (self.due(volume, last, id), self.held.get(&(volume, id)));

@@ -564,9 +564,8 @@ impl<'a> Oracle<'a> {
         let abstaining = if self.plan.lie.is_some_and(Lie::always_votes) { idle_liars } else { liars };
         let unreliable = abstaining + self.memory.suspect_stake(self.committee()) - liars;
         let members = running.iter().filter(|(it, _)| self.plan.stake_of([&it.id()]) > 0);
-        let disks: Vec<_> = members.clone().map(|(validator, disk)| (validator.id(), *disk)).collect();
-        let leavers = running.iter().map(|(it, _)| it.id()).filter(|id| self.plan.stake_of([id]) == 0);
-        let archives = self.archives.owed(now, &disks, leavers);
+        let disks: Vec<_> = running.iter().map(|(validator, disk)| (validator.id(), *disk)).collect();
+        let archives = self.archives.owed(now, &disks);
         let owed = members.into_iter().find_map(owed).or(archives);
         let ending = self.progress.review(now, unreliable, owed);
         if !matches!(ending, Ok(true) | Err(Stop::SplitForGood)) {

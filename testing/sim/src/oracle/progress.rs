@@ -349,7 +349,10 @@ impl<'a> Progress<'a> {
             Some(_) => None,
         });
         let unsteady = self.steady_since.is_none().then(|| "too much stake does not vote".to_owned());
-        let Some(missing) = lagging.or(owed).or(unsteady) else {
+        // If the last committee is wholly new, none of it may be running yet.
+        let unbegun =
+            (self.epoch.0 < self.plan.last_epoch()).then(|| format!("epoch {} does not end", self.epoch.0));
+        let Some(missing) = lagging.or(owed).or(unsteady).or(unbegun) else {
             // So that as many blocks are owed a one-round certificate by the end, however long votes may wait.
             let length = STEADY_RUN + self.plan.longest_vote_wait();
             return Ok(self.steady_since.is_some_and(|since| now >= since.max(self.epoch.1) + length));
