@@ -5,7 +5,7 @@ use std::time::{Duration, Instant};
 
 use serde_json::{Value, json};
 use tidewater_node::ValidatorKey;
-use tidewater_store::{Limits, Owner, open_as};
+use tidewater_store::{Limits, Owner, has_empty_log, open_as};
 
 use crate::chain::Chain;
 use crate::common::eventually;
@@ -38,6 +38,25 @@ fn a_newcomer_that_waits_in_init_joins_from_an_empty_disk_and_its_votes_count() 
     chain.votes_in(1, 1..3);
     chain.pay(2, "after.json");
     chain.verifies(&["before.json", "after.json"]);
+}
+
+#[test]
+fn a_needed_newcomer_that_ran_before_init_is_told_by_init_how_to_join() {
+    let mut chain = Chain::founded(&[1], 1, "");
+    chain.enroll(1, "di");
+    chain.propose("--admit 1.json=2", 0..2);
+    let boundary = chain.enact();
+    // From here on the chain stands, so the newcomer cannot vote without `init`.
+    eventually("the boundary", || chain.height(0) >= Some(boundary));
+    chain.start(1..2);
+    let data = chain.folder.path("v1/data");
+    eventually("it has a log", || chain.height(1) >= Some(1) && !has_empty_log(&data));
+    chain.kill(1..2);
+    chain.folder.fails(&Chain::on(1, "init"), &["delete that folder, and run `init` again"]);
+    chain.each(1..2, "rm -r v#/data");
+    chain.init(1..2);
+    chain.start(1..2);
+    chain.votes_in(1, 0..2);
 }
 
 #[test]

@@ -17,6 +17,22 @@ fn one_that_restarts_in_a_stall_gives_a_balance_of_any_age() {
     assert!(!chain.get(0, &path).contains("catching_up"), "it withholds a balance of any age");
 }
 
+/// Release 0.2.0 let a validator take a follower's folder, and left its index there.
+#[test]
+#[should_panic(expected = "it takes its own folder for a follower's")]
+fn a_folder_that_was_once_a_followers_is_its_validators_though_its_labels_were_lost_before_the_upgrade() {
+    let mut chain = Chain::launched(1);
+    chain.kill(0..1);
+    chain.each(0..1, "mkdir v#/data/statements && rm v#/data/*label");
+    let mut run = chain.folder.spawn(&Chain::on(0, "run"), "run.log");
+    eventually("it starts or ends", || {
+        run.0.try_wait().unwrap().is_some() || chain.status(0)["links"].is_object()
+    });
+    let log = chain.folder.read("run.log");
+    assert!(!log.contains("is a follower's"), "it takes its own folder for a follower's");
+    assert!(run.0.try_wait().unwrap().is_none(), "{log}");
+}
+
 #[test]
 #[should_panic(expected = "the very next proposal gives it away")]
 fn a_leaver_keeps_its_index_while_it_hands_over() {

@@ -13,7 +13,7 @@ const ROOT: u32 = 0;
 const FIRST: u32 = 50001;
 const SECOND: u32 = 50002;
 
-/// A chain of one. Its commands see the folder `run` as `/run`.
+/// A chain of one. Its commands see the folder `run` as `/run`, and `etc` as `/etc` if a test makes it.
 struct Machine(Chain);
 
 impl Machine {
@@ -37,6 +37,7 @@ impl Machine {
         let line = format!(
             "mount --bind ../run /run && touch /run/program && mount --bind \"$0\" /run/program \
              && ([ {user} = 0 ] || chown -R {user} .) \
+             && ([ ! -d ../etc ] || mount --bind ../etc /etc) \
              && exec setpriv --reuid {user} --regid {user} --clear-groups /run/program {arguments}"
         );
         let mut command = Command::new("unshare");
@@ -102,6 +103,18 @@ fn a_backup_from_before_a_change_of_user_is_found_to_be_old() {
     change_to(&mut machine, FIRST);
     machine.start(FIRST);
     machine.0.lack_logs(0..1);
+}
+
+#[test]
+fn the_refusal_of_anothers_anchor_names_the_file_that_would_give_it_back() {
+    let Some(machine) = Machine::new() else { return };
+    machine.obey(&machine.init(FIRST).unwrap_err());
+    machine.0.each(0..1, "mkdir -p etc/tmpfiles.d && chmod -R 755 etc");
+    let refusal = machine.init(SECOND).unwrap_err();
+    assert!(refusal.contains("belongs to another user") && !refusal.contains("tmpfiles"), "{refusal}");
+    machine.0.each(0..1, "touch etc/tmpfiles.d/tidewater.conf");
+    let refusal = machine.init(SECOND).unwrap_err();
+    assert!(refusal.contains("/etc/tmpfiles.d/tidewater.conf will give it back"), "{refusal}");
 }
 
 #[test]
