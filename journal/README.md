@@ -582,6 +582,7 @@ The first 47 are numbered by their harm, worst first. Those that are still open 
 - [388. An old block stayed unavailable after the committee was twice replaced](bugs/bug-388-old-block-unavailable.md)
 - [389. Behind short queues, an archived block does not arrive](bugs/bug-389-old-blocks-behind-short-queues.md)
 - [390. On a starved machine, blocks stay small beside a backlog](bugs/bug-390-hiccups-keep-blocks-small.md)
+- [393. A simulation could pass before its changes of committee](bugs/bug-393-runs-end-before-their-changes.md)
 - [397. A node that was behind made a majority with retired keys](bugs/bug-397-stale-node-ends-the-survey.md)
 - [398. `pay` sent a line again that had been paid by hand, while its own transfer lived](bugs/bug-398-hand-payment-beside-a-live-transfer.md)
 - [402. A forked child kept a lock that its parent had closed](bugs/bug-402-a-child-keeps-a-lock.md)

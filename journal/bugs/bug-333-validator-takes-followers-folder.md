@@ -11,3 +11,5 @@
 **The cost.** A follower's folder cannot seed a validator. One of release 0.2.0 whose index is removed has no mark until its follower starts again.
 
 **A bug that this fix caused.** A model that tested the fix, and wrote none of it, had 0.2.0 take over a follower's folder, upgraded it, and removed both labels. The validator then refused its own folder. A validator that has its folder now renames both marks to `*.unused`. `a_folder_that_was_once_a_followers_stays_its_validators_without_its_labels` fails without that. If the labels are lost before the first start of this release, nothing tells the folder from a follower's, and the operator must remove `statements/`.
+
+**That case stays open,** and `a_folder_that_was_once_a_followers_is_its_validators_though_…` is expected to fail. To take any folder without labels would end it, but a validator could then take a follower's that had lost them. The refusal loses nothing: without its labels the validator starts as from an empty disk anyway.

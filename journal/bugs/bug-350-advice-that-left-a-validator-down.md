@@ -10,4 +10,7 @@
 | `init` told a newcomer that had run too soon to just run, and the chain stood | It gives the status's advice too. A key that has voted is still refused |
 | A run as root left folders that the usual user could not write | The guide says to give them back. Root's run does not do so itself |
 
-**The tests.** None in CI, for only words have changed. **The cost.** None.
+**The tests.** `a_needed_newcomer_that_ran_before_init_is_told_by_init_how_to_join` follows the advice of `init` until the chain goes on. `the_refusal_of_anothers_anchor_names_the_file_that_would_give_it_back` needs root. Both fail without the fix.
+The guides' steps have no test. Nor has the package's line, which is printed only when it is installed into the real root.
+
+**The cost.** None.
