@@ -16,7 +16,7 @@ use crate::download::{Line, Pace, Throttle};
 use crate::gather::{Source, Sources};
 use crate::library::Library;
 use crate::maker::messages_to_all;
-use crate::policy::{CHECK_RATE, PATIENCE, READ_COST_BYTES, STRIPE_BYTES, time_for};
+use crate::policy::{CHECK_RATE, PATIENCE, READ_COST_BYTES, STRIPE_BYTES, TIMEOUT, time_for};
 use crate::rationing::Rationing;
 use crate::shelf::Shelf;
 use crate::{Counter, Parcel, ShareId, Space, Volume};
@@ -227,8 +227,19 @@ impl Heir {
         self.line.pace = Pace::copying(self.throttle.rate / 2);
         let cells = self.copies.values().flat_map(|it| &it.draft).flat_map(|it| &it.cells);
         self.line.begin_turn(cx.now, cells.map(|it| it.sources.awaited()).sum());
+        let mut promised = self.promised_bytes();
         for (volume, mut copy) in std::mem::take(&mut self.copies).into_iter().rev() {
-            copy.draft = copy.draft.or_else(|| Draft::new(cx, library, volume));
+            if copy.draft.is_none()
+                && let Some(draft) = Draft::new(cx, library, volume)
+            {
+                // Only now is its size known, which can be many times that of our file.
+                if cx.disk.space(promised + draft.bytes as u64) == Space::Exhausted {
+                    self.begin_at = cx.now + TIMEOUT;
+                    continue;
+                }
+                promised += draft.bytes as u64;
+                copy.draft = Some(draft);
+            }
             let fetch = |draft: &mut Draft| draft.fetch(cx, &mut library.shelf, &mut self.line, volume);
             let has_failed = copy.draft.as_mut().is_none_or(fetch);
             let is_done = copy.draft.as_mut().map_or(Ok(false), |draft| draft.write(cx, volume))?;

@@ -78,3 +78,17 @@ fn a_hand_over_waits_while_the_disk_has_no_room_and_then_goes_on() {
     world.members.iter_mut().for_each(|it| it.disk.space = |_| Space::Ample);
     world.run_until(|world| (0..3).all(|id| world.shortfall(id).is_none()));
 }
+
+/// A small member that comes to overlap a large one's share needs many times the room that its own took.
+#[test]
+fn no_copy_of_a_share_is_begun_that_is_larger_than_the_free_room() {
+    let mut world = World::archived(&[1, 12, 12, 12, 12, 1], &[9_000; 4]);
+    let before = world.members[0].disk.files[&0].len();
+    let free = before * 13 / 2;
+    world.members[0].disk.free = free as u64;
+    world.change(vec![Change::SetStake { member: 5, stake: 0 }]);
+    world.run_for(30.0);
+    assert_eq!(world.members[0].disk.files[&0].len(), before, "it has written more than it had room for");
+    world.members[0].disk.free = u64::MAX;
+    world.run_until(|world| world.members[0].disk.files[&0].len() > free);
+}
