@@ -10,6 +10,7 @@ We had added a rule for each case that a tester found, and the next tester found
 - A mark beyond the end is believed, unless its times or a copied name show a restore. So most renames need no sync on a device.
 
 **How we know.** A test runs the real rules on a model of the folder. It tries all sequences of four starts, writes and restores, with a backup after each, eight ways to restore, and a kill or a power cut at each step. No old anchor may vouch, and no sound one be belied.
+It fails if any of the renames or syncs of a write, or the start's record, is left out. It does not notice if a belied log's end is not raised, which helps only in the cases that it excuses. We ran it once with five steps, for three minutes.
 
 **What it costs.** Each sync of the log renames the folder twice, where it was once. On a device, a start syncs the folder twice. So does each write, once, while a restored log is shorter than it had been, and for the rest of that log's life if the anchor itself was restored.
 

@@ -18,4 +18,4 @@ With no change known, the proof fails only after a whole activation delay withou
 **What it cost.** If slots are skipped just before a boundary, a fence waits for the next final block.
 
 **What is left.** A rebooted validator can still make the chain [wait for `confirm`](bug-223-reboot-near-a-change.md).
-And in a whole activation delay without a final block, a boundary block that it has not seen, or has seen skipped, can still win after it has passed its fence.
+And in a whole activation delay without a final block, a boundary block that it has not seen, or has seen skipped, can still win after it has passed its fence. `a_rebooted_validator_keeps_its_log_though_…` is expected to fail.

@@ -11,6 +11,6 @@
 **The cost.** None.
 
 **The anchor,** (b). A new name would need a migration, for a key with two anchors could vote twice. So the name stays, and [the tally](bug-218-a-key-votes-twice.md) beside it says which key wrote it. `init` takes over an anchor whose tally is another key's.
-`a_new_key_can_init_on_the_machine_of_its_indexes_former_holder` was the expected failure. An anchor that 0.2.0 wrote names no key, and must be deleted.
+`a_new_key_can_init_on_the_machine_of_its_indexes_former_holder` was the expected failure. An anchor that 0.2.0 wrote names no key, and must be deleted: `a_new_key_can_init_where_…` is expected to fail.
 
 **Still open.** By reading, such a key's folder that has a log, and has lost both files of epochs, is still refused too. A new `data_dir` gets past that.

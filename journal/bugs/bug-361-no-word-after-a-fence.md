@@ -11,4 +11,4 @@
 **Tests.** `a_witness_attests_no_further_ahead_…` and `a_witness_attests_from_its_fence_on_…` fail without it, and replace a test of the old rule. Seed 750945 was an expected failure, and passes under all 128 timings.
 
 **The cost.** At its first start after an upgrade, a validator's earlier life may have attested in the fence's window, if it was five windows ahead of all who answer. An equivocating leader could then get two words from it.
-That can split a vote, which stalls the chain while under 80% votes. It cannot fork it.
+That can split a vote, which stalls the chain while under 80% votes. It cannot fork it. `a_witness_does_not_contradict_…` is expected to fail. A validator with an empty disk cannot tell which release ran last, so only the old rule for all would mend it.

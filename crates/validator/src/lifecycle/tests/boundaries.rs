@@ -173,6 +173,35 @@ fn an_unconfirmed_log_passes_no_fence_that_may_lie_beyond_a_boundary_block_that_
     }
 }
 
+/// A known issue. Nothing is final for a whole activation delay, and then blocks win in slots that it had seen skipped.
+#[test]
+#[should_panic(expected = "the fence has cost it its log")]
+fn a_rebooted_validator_keeps_its_log_though_an_unseen_boundary_block_wins_below_its_fence() {
+    let keeps_log = |slots_below_fence: Slot| {
+        let mut starter = Starter::rebooted(Some(0));
+        let fence = Window::of(starter.0.cx.chain.boundary_height_after(1)).plus(10).first();
+        for slot in 1..fence {
+            starter.0.certify(Claim::Skip(slot));
+            if slot == fence - 9 * SLOTS_PER_WINDOW {
+                starter.hear(1..=6, &Welcome { certified: slot, ..AT_GENESIS });
+                assert_eq!(starter.1.awaited_fence(), Some(fence));
+            }
+        }
+        starter.after(0);
+        announce_changes(&starter.0, 1);
+        let (slot, height) = (fence - slots_below_fence, starter.0.cx.chain.latest_epoch().first_height - 1);
+        starter.0.cx.chain.on_final(&tidewater_chain::Header {
+            slot,
+            height,
+            ..tidewater_chain::Header::GENESIS
+        });
+        starter.cross();
+        !starter.1.lacks_log()
+    };
+    assert!(keeps_log(0));
+    assert!(keeps_log(1), "the fence has cost it its log");
+}
+
 /// The first epoch ends in slot 8. The answers were given before the next had a final block.
 #[test]
 fn one_that_lacks_the_boundary_block_has_not_caught_up_however_near_the_next_final_block_is() {
