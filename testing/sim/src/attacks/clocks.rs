@@ -87,6 +87,15 @@ fn after_a_long_stall_the_time_is_right_within_a_minute_and_a_half() {
     }
 }
 
+/// A known issue.
+#[test]
+#[should_panic(expected = "blocks are dated too early")]
+fn blocks_have_the_right_date_half_a_minute_after_a_long_stall() {
+    let ahead_ms = after_an_hour_down(Plan { transfers_per_s: 0, ..Plan::calm(0, vec![1; 5]) }, 30);
+    assert!((-3_600_000..0).contains(&ahead_ms), "far worse than is known: {ahead_ms} ms");
+    assert!(ahead_ms > -15_000, "blocks are dated too early, by {} ms", -ahead_ms);
+}
+
 #[test]
 fn and_liars_cannot_keep_it_behind() {
     for seed in 0..4 {

@@ -108,6 +108,17 @@ fn a_validator_that_is_needed_passes_its_fence_within_ten_seconds() {
     }
 }
 
+/// A known issue.
+#[test]
+#[should_panic(expected = "the stretch went on for")]
+fn one_who_has_rebooted_ends_a_stretch_within_two_seconds() {
+    for seed in 0..16 {
+        let time = with_reboots(100, seed, (3 + seed % 8 * 3) * SECOND, await_finality);
+        assert!(time < 10 * SECOND, "far worse than is known: {time} µs, in seed {seed}");
+        assert!(time <= 2 * SECOND, "the stretch went on for {time} µs, in seed {seed}");
+    }
+}
+
 #[test]
 fn one_whose_log_is_anchored_ends_a_stretch_of_eleven_blocks_within_two_seconds() {
     let times =
