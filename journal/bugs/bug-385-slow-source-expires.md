@@ -15,4 +15,5 @@ TypeScript's `what has been signed is sent …` sent one transfer twelve times a
 We also gave each outcome the source's own object, unless it had changed. That model changed it a moment later, in three ways. An outcome now always has the copy.
 
 **The cost.** A transfer may wait up to a slot for its batch while many are unsettled. TypeScript's half second takes no account of the slot: with lives of under a second, on overloaded cores, 14 and 55 of 200 expired, against 1 and 14.
-A wait of a quarter of the life at most was built later, and not kept, for nothing showed that it helps. With lives of 0.4 and 0.6 s, 1 of 600 expired without it, and none with it.
+It now waits for a quarter of the life at most. `a transfer with a very short life …` failed before. The expiries hardly came back on real processes: with lives of 0.4 and 0.6 s, 1 of 600 expired without that limit, and none with it.
+A source that blocks the thread still holds its last transfers back, and a test of that is expected to fail.

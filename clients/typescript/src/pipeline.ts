@@ -11,8 +11,6 @@ const BATCH_TRANSFERS = 1_000;
 const BATCHES_IN_FLIGHT = 4;
 /** A source that signs slowly, and never yields, holds back what it has given for only so long. */
 const GATHERING_MS = 500;
-/** A batch waits so long for more, for each that is in flight. So a steady source does not use up the room on tiny ones. */
-const LINGER_MS = GATHERING_MS / (BATCHES_IN_FLIGHT - 1);
 
 /** A malformed one is refused later, in its turn. */
 const copyOf = (transfer: Transfer): Transfer =>
@@ -20,14 +18,18 @@ const copyOf = (transfer: Transfer): Transfer =>
 
 /**
  * Gives `settle` the transfers in batches, a few at once, and reads more only as there is room.
- * It gets copies, for a source may fill one object again.
+ * It gets copies, for a source may fill one object again. None waits here for over a quarter of `lifeMs`.
  */
 export async function* inBatches(
   transfers: Iterable<Transfer> | AsyncIterable<Transfer>,
   mostInFlight: () => number,
   settle: (batch: Transfer[]) => Promise<Outcome[]>,
   signal: AbortSignal,
+  lifeMs = Infinity,
 ): AsyncGenerator<Outcome, void> {
+  const gatheringMs = Math.min(GATHERING_MS, lifeMs / 4);
+  // A batch waits so long for more, for each that is in flight. So a steady source does not use up the room on tiny ones.
+  const lingerMs = gatheringMs / (BATCHES_IN_FLIGHT - 1);
   const source = (async function* () {
     yield* transfers;
   })();
@@ -39,10 +41,10 @@ export async function* inBatches(
   const sendReady = async (most: number) => {
     let timer: ReturnType<typeof setTimeout> | undefined;
     const due = new Promise<undefined>(
-      (resolve) => (timer = setTimeout(resolve, LINGER_MS * running.length, undefined)),
+      (resolve) => (timer = setTimeout(resolve, lingerMs * running.length, undefined)),
     );
     const [batch, pause] = [[] as Transfer[], sleep(0)];
-    const end = performance.now() + GATHERING_MS;
+    const end = performance.now() + gatheringMs;
     let item: IteratorResult<Transfer> | undefined;
     do {
       item = await Promise.race([pull(), due]);

@@ -152,6 +152,11 @@ export class Tip {
     return (Math.min(...limits.map((it) => it.parameters.block_transfers)) * this.#validity(0)) / 4;
   }
 
+  /** How long a transfer lives that gets its last height from `expiry`. */
+  get lifeMs(): number {
+    return this.#validity(0) * this.chain.genesis.parameters.slot_ms;
+  }
+
   /** The last height for a transfer that is signed now. */
   async expiry(signal?: AbortSignal): Promise<number> {
     const { sightings, isMajority } = await this.refresh(signal);

@@ -5,6 +5,7 @@ import { text } from "node:stream/consumers";
 import { test, type TestContext } from "node:test";
 import { setTimeout as sleep } from "node:timers/promises";
 import type { Outcome } from "../src/batch.js";
+import { sleep as pause } from "../src/deadline.js";
 import type { Transfer } from "../src/formats.js";
 import { Client } from "../src/index.js";
 import { leaf } from "../src/merkle.js";
@@ -226,4 +227,32 @@ test("a batch does not wait for its last block at a node that says it is far bel
   });
   await assert.rejects(new Client(chain, [url], { patienceMs: 60_000 }).submitMany([late], end.signal).next());
   assert.ok(waits[0]! >= 3, "it holds a connection in vain");
+});
+
+test("a transfer with a very short life does not wait long for its batch to fill", LIMIT, async (context) => {
+  const [sizes, end] = [[] as number[], new AbortController()];
+  // With the clock stopped only timers count, and they fire in their order, however late.
+  context.mock.method(performance, "now", () => 0);
+  async function* source() {
+    for (const ms of [0, 23, 101]) yield await sleep(ms, transfer);
+    end.abort();
+  }
+  const settle = (batch: Transfer[]) => (sizes.push(batch.length), pause(Infinity, end.signal).then(() => []));
+  await inBatches(source(), () => 4000, settle, context.signal, 120).next();
+  assert.deepEqual(sizes, [1, 1, 1]);
+});
+
+test("expected to fail: a transfer is sent though its source then blocks the thread", LIMIT, async (context) => {
+  let [sent, sentInTime] = [0, 0];
+  // A pause of the machine must not send it early.
+  context.mock.method(performance, "now", () => 0);
+  function* source() {
+    yield transfer;
+    Atomics.wait(new Int32Array(new SharedArrayBuffer(4)), 0, 0, 600);
+    sentInTime = sent;
+  }
+  const settle = async (batch: Transfer[]) => ((sent += batch.length), []);
+  await inBatches(source(), () => 4000, settle, context.signal).next();
+  assert.equal(sent, 1);
+  assert.throws(() => assert.equal(sentInTime, 1, "it waits unsent"), /it waits unsent/);
 });

@@ -199,7 +199,7 @@ pub(crate) async fn serve(router: Router) -> Endpoint {
 }
 
 impl Conduct {
-    fn router(self) -> Router {
+    pub(crate) fn router(self) -> Router {
         Router::new()
             .route("/v1/barrier", get(barrier))
             .route("/v1/accounts/{address}", get(account))

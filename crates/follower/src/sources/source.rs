@@ -264,4 +264,14 @@ mod tests {
             assert_eq!(began.elapsed().as_secs(), seconds, "{url}");
         }
     }
+
+    /// A known issue. `ops/haproxy.cfg` allows an address 2,000 requests in 10 s.
+    #[tokio::test(start_paused = true)]
+    #[should_panic(expected = "they use it all")]
+    async fn two_followers_at_one_address_leave_it_some_of_what_the_proxy_allows() {
+        let sources = ["https://node.example"; 2].map(|url| Source::new(url.parse().unwrap()));
+        let began = tokio::time::Instant::now();
+        join_all(sources.iter().flat_map(|source| (0..1000).map(|_| source.take_turn()))).await;
+        assert!(began.elapsed() > Duration::from_secs(10), "they use it all");
+    }
 }
