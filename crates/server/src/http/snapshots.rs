@@ -174,6 +174,15 @@ mod tests {
         assert_eq!(kept_after(Loans::default(), THREE_DOWNLOADS).await, [1, 2, 3]);
     }
 
+    /// A known issue, and the price of the bound below.
+    #[tokio::test(start_paused = true)]
+    #[should_panic(expected = "the slowest download must begin again")]
+    async fn a_large_snapshot_can_be_fetched_beside_two_faster_downloads() {
+        let kept = kept_after(Loans::with_room_for(2), THREE_DOWNLOADS).await;
+        assert!(kept.starts_with(&[1, 2]), "{kept:?}");
+        assert!(kept.contains(&3), "the slowest download must begin again");
+    }
+
     #[tokio::test(start_paused = true)]
     async fn only_two_large_snapshots_are_kept_beyond_the_validators_own() {
         assert_eq!(kept_after(Loans::with_room_for(2), THREE_DOWNLOADS).await, [1, 2]);

@@ -17,6 +17,24 @@ fn one_that_restarts_in_a_stall_gives_a_balance_of_any_age() {
     assert!(!chain.get(0, &path).contains("catching_up"), "it withholds a balance of any age");
 }
 
+/// Promises D25 and D188 ask for this, and B4 for the opposite.
+#[test]
+#[should_panic(expected = "it gives a proof before it has caught up")]
+fn one_that_has_lost_its_disk_gives_no_proof_until_it_has_caught_up() {
+    let mut chain = Chain::launched(4);
+    chain.kill(0..2);
+    chain.each(0..1, "rm -r v#/data/*");
+    chain.start(0..1);
+    eventually("it has fetched a block", || chain.height(0) >= Some(1));
+    assert_eq!(chain.status(0)["serving"], false);
+    let mut answer = String::new();
+    eventually("an answer or a refusal", || {
+        answer = chain.get(0, "/v1/blocks/1");
+        answer.contains("finality") || answer.contains("catching_up")
+    });
+    assert!(!answer.contains("finality"), "it gives a proof before it has caught up");
+}
+
 /// Release 0.2.0 let a validator take a follower's folder, and left its index there.
 #[test]
 #[should_panic(expected = "it takes its own folder for a follower's")]
