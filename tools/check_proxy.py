@@ -53,6 +53,7 @@ def setUpModule():
 
     hourly = {
         "conn_rate(10s),http_req_rate(10s)": "conn_rate(1h),http_req_rate(1h)",
+        "expire 30s store conn_cur,": "expire 1h store conn_cur,",
         "timeout http-request 10s": "timeout http-request 1h",
     }
     port = stack.enter_context(haproxy("hourly", hourly))

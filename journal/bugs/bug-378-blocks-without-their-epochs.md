@@ -9,7 +9,7 @@ To give the page without `more` would have been simpler, but `tidewater epochs` 
 
 **Test.** `with_an_empty_disk_it_gives_the_epochs_of_its_blocks_and_never_says_that_they_are_all`.
 
-**The clients** kept those epochs, but their call failed at the end of the list. Rust and TypeScript now pass over that `catching_up` if they have the epoch that they came for, and their trusted hash. `tidewater epochs` then saves what the node has, and names no present epoch.
+**The clients** kept those epochs, but their call failed at the end of the list. Rust and TypeScript now pass over that `catching_up` if they have the epoch that they came for, and their trusted hash. `tidewater epochs` then saves what the node has, names no present epoch, and says that later ones may be missing.
 `a_client_learns_an_epoch_from_a_node_with_an_empty_disk` and its twin in `learning.test.ts` failed before. The finder's script passes, as does its control.
 
 **Why retired keys gain nothing.** A liar could end its list with `more: false` all along, and a second call never asked for the rest. Each change is checked as before, and a rival still fails the call.

@@ -25,6 +25,11 @@ With the proxy's two, seven TypeScript clients reached 128 connections, and 24 o
 
 One wait for the height for each client was weighed, and not built: its batches would have paid for a silent node one after another.
 
+**The third fix broke a balancer.** A model that tested it, and wrote none of it, put a sound node and a cut-off one behind one URL, in turns. `pay` of one line, which had taken 14 s, still ran after 100.
+Each offer went to the cut-off node, and each look at the status to the other. Only the waits for the last block had broken that rhythm, by luck, and the cut-off node's heartbeats now held those back.
+A batch now keeps the height at which it has left a node, and leaves a stream that names it with no second look. That, or a proof of a near height, also ends the holding back. `pay` takes 6 s.
+`a_batch_gets_past_a_cut_off_node_that_takes_every_other_request` and its twin in TypeScript failed before. The end of the holding back has only the finder's script.
+
 **The cost.** A client that closes its sending half after a request gets no answer through the proxy. An address that floods gets its 500 connections in each 10 s, as one that paced itself always did.
 
 **What stays.** A `submit_many` takes about ten connections in a stall, and opens up to 55 in 10 s. So more than about eight at one address meet the proxy's limit while the stall lasts.

@@ -11,4 +11,5 @@ That was with the tests' nodes. With real processes, `sync_epochs` missed a chan
 
 **The test.** `a_node_that_is_behind_or_cut_off_makes_no_majority_with_retired_keys`, and its twin in `learning.test.ts`. Both failed before with a node that does not serve. The node that is cut off was added afterwards.
 
-**The cost.** Beside a silent node, a survey takes nine slots unless a majority is healthy, as in a stall.
+**The cost.** Beside a silent node, a survey takes nine slots unless a majority is healthy, as in a stall, or with one node of three cut off. In that case `transfer` took 4.2 s in place of 1.4, and a new TypeScript client's first `receipt` 3.6 s, so a shorter timeout fails.
+A model that tested the fix measured that. It also had Python, TypeScript and the program take a forged receipt on real processes before the fix, and refuse it after.

@@ -13,6 +13,6 @@ Transfers that are past their last height are still settled first, for to send t
 
 **The cost.** Such a run reads up to one period of blocks first, and in a stall it sends nothing. An equal payment of another payout's now needs `--restored no` for a signed line too.
 
-**What no run can undo.** If the earlier transfer did leave, a node may hold it, and it can still be paid. The run warns of that, and names the last height.
+**What no run can undo.** If the earlier transfer did leave, a node may hold it, and it can still be paid. The run warns of that, and names the last height. If that transfer was paid first, the run takes its receipt, and does not mention a later payment by hand.
 
 **The last words of a run** said to run the same command again, even after it had asked for a flag. They now say to mend the cause first. A model that followed the guides found that.

@@ -35,6 +35,8 @@ export class Batch {
   readonly #outages: Outages = new Map();
   /** By URL, the height in its last heartbeat, and when that came. */
   readonly #heartbeats = new Map<string, { height: number; at: number }>();
+  /** By URL, the height at which one node has stood still while another there went on. */
+  readonly #deadEnds = new Map<string, number>();
 
   constructor(
     readonly stretches: Stretches,
@@ -93,7 +95,12 @@ export class Batch {
         const height = u64.read(line.height);
         this.#heartbeats.set(api.url, { height, at: performance.now() });
         ensureReached(height, least);
-        await heartbeats.check(height);
+        // It is left with no second look, after which a balancer might deal the same node again.
+        if (this.#deadEnds.get(api.url) === height) throw new Problem("catching_up");
+        await heartbeats.check(height).catch((behind) => {
+          this.#deadEnds.set(api.url, height);
+          throw behind;
+        });
       } else if (line.type === "final") this.#onFinal(line, proofs.get(line.height));
       else if (line.type === "expired" || line.type === "rejected" || line.type === "undecided") {
         const id = line.type === "expired" ? Hash.read(line.id) : ids[u64.read(line.line) - 1];
@@ -140,14 +147,15 @@ export class Batch {
 
   /**
    * Waits while the node says that it is far below `height`, as in a stall, where each batch's wait for that block would
-   * hold connections in vain. A liar so holds back only its own answer.
+   * hold connections in vain. Its word does not count against a proof, or once another node has gone on at its URL.
    */
   async #untilNear({ url, signal }: Api, height: number): Promise<void> {
     const spanMs = 2 * this.tip.validators.options.patienceMs;
     const near = height - spanMs / this.#chain.genesis.parameters.slot_ms;
     const isFar = (said = this.#heartbeats.get(url)) =>
       said && performance.now() - said.at < spanMs && said.height < near;
-    while (isFar() && !signal?.aborted) await sleep(HEARTBEAT_MS, signal);
+    while (isFar() && this.tip.floor < near && !this.#deadEnds.has(url) && !signal?.aborted)
+      await sleep(HEARTBEAT_MS, signal);
   }
 
   /** Reads every block that could hold a transfer with one of these `expiries`, and settles all such transfers. */

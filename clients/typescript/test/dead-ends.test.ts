@@ -256,3 +256,19 @@ test("expected to fail: a transfer is sent though its source then blocks the thr
   assert.equal(sent, 1);
   assert.throws(() => assert.equal(sentInTime, 1, "it waits unsent"), /it waits unsent/);
 });
+
+test("a batch gets past a cut-off node that takes every other request", LIMIT, async (context) => {
+  let turn = 0;
+  const url = await serve(context, async (request, response) => {
+    const isCutOff = turn++ % 2 === 0;
+    await text(request);
+    response.setHeader("content-type", "application/x-ndjson");
+    if (request.method === "GET") return response.end(lines({ height: isCutOff ? 10 : 60 }));
+    if (!isCutOff) return response.end(PAID);
+    const beat = () => response.write(lines({ type: "heartbeat", height: 10 }));
+    const beating = setInterval(beat, 50);
+    return (beat(), response.on("close", () => clearInterval(beating)));
+  });
+  const outcomes = new Client(chain, [url], { patienceMs: 5_000 }).submitMany([transfer], context.signal);
+  assert.deepEqual((await outcomes.next()).value?.receipt, receipt);
+});

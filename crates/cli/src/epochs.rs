@@ -53,6 +53,9 @@ impl FetchEpochs {
                 format!("The chain is in epoch {}. Its hash serves as a --trusted-hash.", it.number)
             }),
         );
+        lines.extend(
+            present.is_none().then(|| "No node has caught up, so later epochs may be missing.".to_owned()),
+        );
         let data = json!({ "epochs": Vec::from_iter(chain.epochs().map(entry)), "file": path.display().to_string(),
             "epoch": present.map(|it| it.number), "trusted_hash": present.map(|it| it.hash) });
         out.show(&lines.join("\n"), &data)

@@ -32,6 +32,8 @@ struct Progress {
     answering: BTreeSet<usize>,
     /// By its place, the height in each validator's last heartbeat, and when that came.
     heartbeats: HashMap<usize, (Height, Instant)>,
+    /// By its place, the height at which a node has stood still while another at the same URL went on.
+    dead_ends: HashMap<usize, Height>,
 }
 
 impl Progress {
@@ -153,9 +155,17 @@ impl Client {
                 StreamEvent::Expired { .. } => {}
                 StreamEvent::Heartbeat { height } => {
                     progress.lock().heartbeats.extend(place.zip(Some((height, Instant::now()))));
+                    // It is left with no second look, after which a balancer might deal the same node again.
+                    let dead_end = place.and_then(|it| progress.lock().dead_ends.get(&it).copied());
                     let verdict = match least {
                         Some(wanted) if height < wanted => Err(Fault::Behind { height, wanted }),
-                        _ => heartbeats.check(height).await,
+                        _ if dead_end == Some(height) => {
+                            Err(Fault::Behind { height, wanted: height.saturating_add(1) })
+                        }
+                        _ => heartbeats
+                            .check(height)
+                            .await
+                            .inspect_err(|_| progress.lock().dead_ends.extend(place.zip(Some(height)))),
                     };
                     verdict.inspect_err(|_| link.abandon())?;
                 }
@@ -187,13 +197,17 @@ impl Client {
     }
 
     /// Waits while the validator at `place` says that it is far below `height`, as in a stall, where each batch's wait for that block
-    /// would hold connections in vain. A liar so holds back only its own answer.
+    /// would hold connections in vain. Its word does not count against a proof, or once another node has gone on at its URL.
     async fn until_near(&self, place: Option<usize>, height: Height, progress: &Mutex<Progress>) {
         let span = self.timing.patience * 2;
-        let is_far = |(said, at): (Height, Instant)| {
-            at.elapsed() < span && said < height.saturating_sub(self.blocks_in(span))
+        let near = height.saturating_sub(self.blocks_in(span));
+        let is_far = |place| {
+            let Progress { heartbeats, dead_ends, .. } = &*progress.lock();
+            let says_so =
+                heartbeats.get(&place).is_some_and(|(said, at)| at.elapsed() < span && *said < near);
+            says_so && !dead_ends.contains_key(&place)
         };
-        while place.and_then(|it| progress.lock().heartbeats.get(&it).copied()).is_some_and(is_far) {
+        while self.floor.get() < near && place.is_some_and(is_far) {
             sleep(HEARTBEAT_INTERVAL).await;
         }
     }

@@ -147,3 +147,12 @@ async fn behind_one_url_a_payment_gets_past_a_cut_off_node_of_release_0_2_0() {
     assert!(!is_refused || OFFERS_WITH_A_HEIGHT.load(Relaxed) != 1, "its second refusal is believed");
     assert_eq!(outcome.ok(), receipt_of(&paid(2, 1)));
 }
+
+/// Each offer goes to the node that is cut off, if a look at the other's status comes between them.
+#[tokio::test]
+async fn a_batch_gets_past_a_cut_off_node_that_takes_every_other_request() {
+    let client = balanced(&[Conduct { waits: true, ..cut_off() }, Conduct::default()]).await;
+    let (patience, submit) = (Duration::from_secs(1), Duration::from_secs(60));
+    let client = client.with_timing(Timing { patience, request: submit * 2, submit });
+    assert_eq!(client.submit_batch(&[paid(2, 1)]).await, [Ok(receipt_of(&paid(2, 1)).unwrap())]);
+}

@@ -340,8 +340,10 @@ async fn a_node_that_is_behind_or_cut_off_makes_no_majority_with_retired_keys() 
     for conduct in [Conduct::Rebooted, Conduct::CutOff(before.world.height())] {
         let mut nodes = quick_liar(&chains).await;
         nodes.push(before.world.serve(conduct).await);
-        let proof = patient_client_of(&chains.0, nodes).proof(chains.1.world.height()).await;
+        let client = patient_client_of(&chains.0, nodes);
+        let proof = client.proof(chains.1.world.height()).await;
         assert!(!matches!(proof, Ok(Some(_))), "it believes the fork");
+        assert_eq!(client.chain().latest_epoch().number, 1);
     }
 }
 
