@@ -17,4 +17,6 @@ When we switched the leavers on again in that run, the committee began to copy t
 
 **The tests.** `a_block_may_be_unavailable_between_two_changes_only_while_all_who_have_it_are_off` fails without it, as does the seed, which is now pinned. Its second half shows that the same answer is a violation once the leavers run. `blocks_that_left_with_a_whole_committee_come_back_when_it_is_switched_on_again` shows that nothing was lost.
 
+Seed 3550495 later failed under the old oracle in the same way: its six founders were switched off at height 24, and its last committee had not started. It passes now.
+
 **The cost.** None. Tracing it showed [a second fault of the same kind](bug-393-runs-end-before-their-changes.md).
