@@ -39,10 +39,8 @@ impl Folders {
         let Name { log: Log { file, folder }, reached, admitted: [first, second], key, birth } = name;
         self.dir.join(format!("{}{file}-{folder}-{reached}-{first}-{second}-{key}-{birth}", self.prefix))
     }
-}
 
-impl Names for Folders {
-    fn put(&mut self, old: Option<Name>, name: Name) -> io::Result<Name> {
+    fn rename_or_make(&self, old: Option<Name>, name: Name) -> io::Result<Name> {
         if let Some(old) = old
             && if_present(fs::rename(self.path(old), self.path(name)))?.is_some()
         {
@@ -53,6 +51,12 @@ impl Names for Folders {
         DirBuilder::new().mode(0o755).create(&draft)?;
         let name = Name { birth: birth(&draft)?, ..name };
         fs::rename(draft, self.path(name)).map(|()| name)
+    }
+}
+
+impl Names for Folders {
+    fn put(&mut self, old: Option<Name>, name: Name) -> Result<Option<Name>> {
+        if_present(self.rename_or_make(old, name)).context("make the anchor's tally in", &self.dir)
     }
 
     fn remove(&mut self, name: Name) {

@@ -13,7 +13,6 @@ mod folders;
 mod tests;
 
 use std::collections::BTreeSet;
-use std::io;
 
 pub(super) use self::folders::Folders;
 use super::Mark;
@@ -75,8 +74,9 @@ impl Name {
 
 /// Where the names are kept.
 pub(super) trait Names {
-    /// Gives the `name` to the folder that has the `old` one, or else to a new folder. Returns it with that folder's birth.
-    fn put(&mut self, old: Option<Name>, name: Name) -> io::Result<Name>;
+    /// Gives the `name` to the folder that has the `old` one, or else to a new folder. Returns it with that folder's birth,
+    /// or nothing if their place has been deleted, and the anchor with it.
+    fn put(&mut self, old: Option<Name>, name: Name) -> Result<Option<Name>>;
     fn remove(&mut self, name: Name);
     /// Makes them last as long as the anchor does.
     fn sync(&mut self) -> Result<()>;
@@ -111,7 +111,7 @@ impl<N: Names> Tally<N> {
     /// Records what a start has found, so that no later restore undoes its verdict. The anchor must have been synced.
     pub(super) fn settle(&mut self, says: Count, is_belied: bool) -> Result<()> {
         let found = if is_belied { Count { end: Position::MAX, sum: NONE, ..says } } else { says };
-        self.admit(found, None, NONE);
+        self.admit(found, None, NONE)?;
         self.kept.sync()
     }
 
@@ -125,14 +125,14 @@ impl<N: Names> Tally<N> {
         let moves = says != Some(next);
         if moves {
             let is_covered = self.doubts(next.log) || self.names.iter().any(|it| it.covers(next));
-            self.admit(next, says, NONE);
+            self.admit(next, says, NONE)?;
             // As after a restored backup, until the log is as long as it was. An earlier name would belie the next mark.
             if is_covered {
                 self.kept.sync()?;
             }
         }
         store()?;
-        self.admit(next, None, self.key);
+        self.admit(next, None, self.key)?;
         // A backup is most likely to hold the mark that we found, so no power cut may admit that again.
         if moves && !std::mem::replace(&mut self.has_moved, true) {
             self.kept.sync()?;
@@ -151,8 +151,8 @@ impl<N: Names> Tally<N> {
     }
 
     /// Admits no mark but `count`, whose log is noted as that of any `key`, and `also`.
-    /// The anchor is sound without a tally, so a lack of room for one stops nothing.
-    fn admit(&mut self, count: Count, also: Option<Count>, key: u64) {
+    /// To go on without a name would let an old anchor vouch, or belie a sound one.
+    fn admit(&mut self, count: Count, also: Option<Count>, key: u64) -> Result<()> {
         let known = self.names.iter().chain(&self.copies).map(|it| it.log);
         for log in BTreeSet::from_iter(known.chain([count.log])) {
             let mut kept = None;
@@ -168,7 +168,7 @@ impl<N: Names> Tally<N> {
                     key: if log == count.log && key != NONE { key } else { old.map_or(NONE, |it| it.key) },
                     birth: old.map_or(0, |it| it.birth),
                 };
-                let Ok(name) = (if old == Some(name) { Ok(name) } else { self.kept.put(old, name) }) else {
+                let Some(name) = (if old == Some(name) { old } else { self.kept.put(old, name)? }) else {
                     continue;
                 };
                 self.names.retain(|&it| Some(it) != old);
@@ -180,5 +180,6 @@ impl<N: Names> Tally<N> {
             spare.filter(|&it| Some(it) != kept).for_each(|it| self.kept.remove(it));
             self.names.extend(kept);
         }
+        Ok(())
     }
 }

@@ -2,7 +2,6 @@
 
 use std::cell::RefCell;
 use std::collections::{BTreeMap, BTreeSet, HashSet};
-use std::io;
 
 use super::{Count, Log, Name, Names, Tally};
 use crate::error::Result;
@@ -196,7 +195,7 @@ impl Steps<'_> {
 }
 
 impl Names for Steps<'_> {
-    fn put(&mut self, old: Option<Name>, name: Name) -> io::Result<Name> {
+    fn put(&mut self, old: Option<Name>, name: Name) -> Result<Option<Name>> {
         let world = self.0.borrow().last().unwrap().clone();
         let births =
             world.backups.iter().flat_map(|it| &it.1).chain(world.listing().keys()).map(|it| it.birth);
@@ -205,7 +204,7 @@ impl Names for Steps<'_> {
             listing.retain(|&it, _| Some(it) != old);
             listing.insert(name, false);
         });
-        Ok(name)
+        Ok(Some(name))
     }
 
     fn remove(&mut self, name: Name) {
