@@ -12,6 +12,8 @@
 
 That alone would let one sevenfold file fill the disk, and a validator that cannot write a share stops. So a copy whose size turns out not to fit is put off before its first byte.
 
+**Its first form let a newcomer fill its disk and stop,** as a model that tested it showed with 70 MB for 100 MB of shares. The newcomer's sum of 0 was kept for the minute in which they all came. Room that has gone since the sum now counts as shares: `a_newcomer_whose_shares_were_added_up_…`.
+
 **The tests.** `a_small_hand_over_has_ample_space_on_a_small_disk_that_is_nearly_empty` failed before. `no_copy_of_a_share_is_begun_that_is_larger_than_the_free_room` fails without the second part. On real processes the first case now releases its leaver, and in 224's second case no validator stops.
 
 **The cost.** A disk with under 0.7 GB free, and less than its shares take, still waits for room though the hand-over might just fit. A share that is remade, and not copied, is still taken to triple at most.

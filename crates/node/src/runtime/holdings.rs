@@ -82,6 +82,21 @@ fn add_up(sizes: impl Iterator<Item = Option<u64>>, enough: u64) -> u64 {
     sum
 }
 
+/// What the shares took when they were last added up.
+#[derive(Clone, Copy)]
+struct SharesSum {
+    bytes: u64,
+    free: u64,
+    at: Instant,
+}
+
+impl SharesSum {
+    /// The room that has gone since may all be shares, as at a newcomer.
+    fn at_most(self, free: u64) -> u64 {
+        self.bytes + self.free.saturating_sub(free)
+    }
+}
+
 pub(super) struct Holdings<'a> {
     pub(super) node: &'a Handle,
     shares: Shares,
@@ -92,34 +107,23 @@ pub(super) struct Holdings<'a> {
     retained_bytes: Option<u64>,
     /// From which block on the room was measured, and when.
     measured: Option<(Height, Instant)>,
-    /// What the shares took when they were last added up, and when that was.
-    shares_bytes: Option<(u64, Instant)>,
+    shares_sum: Option<SharesSum>,
     warned_of_room_at: Option<Instant>,
 }
 
 impl<'a> Holdings<'a> {
     pub(super) fn new(node: &'a Handle, shares: Shares, rescued: Rescued, samples: Samples) -> Self {
-        let (room, retained_bytes, measured, shares_bytes, warned_of_room_at) = Default::default();
-        Self {
-            node,
-            shares,
-            rescued,
-            samples,
-            room,
-            retained_bytes,
-            measured,
-            shares_bytes,
-            warned_of_room_at,
-        }
+        let (room, retained_bytes, measured, shares_sum, warned_of_room_at) = Default::default();
+        Self { node, shares, rescued, samples, room, retained_bytes, measured, shares_sum, warned_of_room_at }
     }
 
-    fn shares_bytes(&mut self, enough: u64) -> u64 {
-        if let Some((bytes, _)) = self.shares_bytes.filter(|(_, at)| at.elapsed() < SHARES_INTERVAL) {
-            return bytes;
+    fn shares_bytes(&mut self, enough: u64, free: u64) -> u64 {
+        if let Some(sum) = self.shares_sum.filter(|it| it.at.elapsed() < SHARES_INTERVAL) {
+            return sum.at_most(free);
         }
         let volumes = (0..self.tip() / volume_blocks(&self.node.chain)).rev();
         let bytes = add_up(volumes.map(|volume| self.size(volume)), enough);
-        self.shares_bytes = Some((bytes, Instant::now()));
+        self.shares_sum = Some(SharesSum { bytes, free, at: Instant::now() });
         bytes
     }
 
@@ -190,7 +194,7 @@ impl Disk for Holdings<'_> {
         let (chain, log) = (&self.node.chain, self.room.map_or(0, |it| it.held + it.returning));
         let full_volume = volume_blocks(chain) * chain.scaled((DEFAULT_BLOCK_LIMIT * TRANSFER_BYTES) as u64);
         let room = Room { free, returning: 0, held: log, daily: 0 };
-        let space = space(room, full_volume, promised, |enough| self.shares_bytes(enough));
+        let space = space(room, full_volume, promised, |enough| self.shares_bytes(enough, free));
         if space != Space::Ample && self.warned_of_room_at.is_none_or(|at| at.elapsed() >= WARNING_INTERVAL) {
             tracing::warn!(
                 free_mb = free >> 20,
@@ -325,6 +329,16 @@ mod tests {
     fn a_small_hand_over_has_ample_space_on_a_small_disk_that_is_nearly_empty() {
         let room = Room { free: 693 << 20, returning: 0, held: 7 << 20, daily: 0 };
         assert_eq!(space(room, 245 << 20, 1 << 20, |_| 7 << 20), Space::Ample);
+    }
+
+    #[test]
+    fn a_newcomer_whose_shares_were_added_up_before_they_came_does_not_fill_its_disk() {
+        let sum = SharesSum { bytes: 0, free: 70 << 20, at: Instant::now() };
+        let with = |free: u64| {
+            let room = Room { free: free << 20, returning: 0, held: 1 << 20, daily: 0 };
+            space(room, 245 << 20, 0, |_| sum.at_most(room.free))
+        };
+        assert_eq!([with(70), with(40), with(30)], [Space::Ample, Space::Ample, Space::Scant]);
     }
 
     #[test]
