@@ -593,3 +593,6 @@ The first 47 are numbered by their harm, worst first. Those that are still open 
 - [407. With under 0.7 GB free no hand-over begins, however small it is](bugs/bug-407-small-disks-release-no-leaver.md)
 - [413. In a stall that only `restore` ends, every status said "It needs only time"](bugs/bug-413-stall-needs-only-time.md)
 - [414. A sound restart warned, and a follower did not say how it checks signatures](bugs/bug-414-two-false-lines-in-logs.md)
+- [415. A validator went on though it could not make its anchor's tally](bugs/bug-415-no-room-for-the-tally.md)
+- [416. `pay` gives up behind a balancer most of whose nodes are cut off](bugs/bug-416-pay-among-cut-off-turns.md)
+- [417. A test's first payout raced a boundary](bugs/bug-417-a-test-raced-a-boundary.md)

@@ -33,15 +33,19 @@ fn payouts_a_watch_and_followers_go_through_a_change_of_stakes_and_of_the_fee() 
     );
 
     folder.fails(&format!("consent --key shop.key {api}"), &["holds 500000"]);
+    // On a slow machine, all later payouts may come after the boundary.
+    folder.write("first.csv", format!("{bo},10\n").repeat(20));
+    folder.ok(&folder.with_id(&format!("pay first.csv --key shop.key --journal first {api}")));
+
     folder.write("consent.json", folder.ok(&format!("consent --key bank.key {api}")));
     let money = format!("--fee 2 --max-fee 2 --fee-account {till} --issuer consent.json --max-supply 600000");
     chain.propose(&format!("--stake v0=2 {money} --currency EUR --decimals 2"), chain.all());
-    let (boundary, mut payouts) = (chain.enact(), 0);
+    let (boundary, mut payouts) = (chain.enact(), 1);
     // `enact` waits for the validators, and only the follower can tell `pay` of the currency.
     let knows_change = |status: Value| status["boundary_height"] == boundary || status["epoch"] == 1;
     eventually("the follower knows of the change", || knows_change(chain.status(3)));
     folder.write("lines.csv", format!("{bo},0.10 EUR\n").repeat(20));
-    while payouts < 2 || chain.height(3) < Some(boundary + 12) {
+    while payouts < 3 || chain.height(3) < Some(boundary + 12) {
         folder.ok(&folder.with_id(&format!("pay lines.csv --key shop.key --journal paid-{payouts} {api}")));
         payouts += 1;
     }
@@ -55,8 +59,13 @@ fn payouts_a_watch_and_followers_go_through_a_change_of_stakes_and_of_the_fee() 
     let _followers =
         [chain.follow(3, ""), chain.follow(4, &format!("--from-snapshot --trusted-hash {hash}"))];
     let statement = folder.ok(&format!("statement {} --csv {api}", folder.ok("address shop.key")));
-    let fees: u64 =
-        statement.lines().skip(1).map(|row| row.rsplit(',').next().unwrap().parse::<u64>().unwrap()).sum();
+    let fee_of = |row: &str| {
+        let [height, fee] =
+            [row.split(',').next(), row.rsplit(',').next()].map(|it| it.unwrap().parse::<u64>().unwrap());
+        assert_eq!(fee, if height > boundary { 2 } else { 0 }, "{row}");
+        fee
+    };
+    let fees: u64 = statement.lines().skip(1).map(fee_of).sum();
     assert!(fees > 0 && statement.lines().nth(1).unwrap().contains(",-10,49999"), "{statement}");
     for id in [0, 3, 4] {
         assert_eq!(

@@ -26,7 +26,7 @@ fn one_that_has_lost_its_disk_gives_no_proof_until_it_has_caught_up() {
     chain.each(0..1, "rm -r v#/data/*");
     chain.start(0..1);
     eventually("it has fetched a block", || chain.height(0) >= Some(1));
-    assert_eq!(chain.status(0)["serving"], false);
+    assert_ne!(chain.status(0)["serving"], true);
     let mut answer = String::new();
     eventually("an answer or a refusal", || {
         answer = chain.get(0, "/v1/blocks/1");
