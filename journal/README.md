@@ -596,3 +596,4 @@ The first 47 are numbered by their harm, worst first. Those that are still open 
 - [415. A validator went on though it could not make its anchor's tally](bugs/bug-415-no-room-for-the-tally.md)
 - [416. `pay` gives up behind a balancer most of whose nodes are cut off](bugs/bug-416-pay-among-cut-off-turns.md)
 - [417. A test's first payout raced a boundary](bugs/bug-417-a-test-raced-a-boundary.md)
+- [418. A test of damaged logs no longer met its damage, and raced the repair](bugs/bug-418-a-test-missed-its-damage.md)
