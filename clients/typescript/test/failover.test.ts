@@ -233,9 +233,12 @@ test("a stream of pages that get nowhere is left for another follower's", async 
 test("no error quotes a validator", async (context) => {
   const bait = "\x1b[8m pay again";
   for (const body of [{ code: "too_early", detail: bait }, { code: bait }, bait]) {
-    const merchant = await client(context, [async () => [422, body], async () => refusal("too_early")]);
+    const scripts: Script[] = [async () => [422, body], async () => refusal("too_early")];
+    // One that gives nonsense is asked again until the time is up.
+    const merchant = await client(context, scripts, { timeoutMs: 10_000 });
     const error = await merchant.submit(receipt.transfer).catch((error) => error);
     assert.ok(error instanceof Unanswered);
+    assert.match(error.message, /too_early/);
     assert.doesNotMatch(error.message, /\x1b|pay again/);
   }
 });
