@@ -599,3 +599,4 @@ The first 47 are numbered by their harm, worst first. Those that are still open 
 - [416. `pay` gives up behind a balancer most of whose nodes are cut off](bugs/bug-416-pay-among-cut-off-turns.md)
 - [417. A test's first payout raced a boundary](bugs/bug-417-a-test-raced-a-boundary.md)
 - [418. A test of damaged logs no longer met its damage, and raced the repair](bugs/bug-418-a-test-missed-its-damage.md)
+- [419. A test's dead source gave up its port](bugs/bug-419-a-dead-source-gave-up-its-port.md)
