@@ -48,7 +48,7 @@ pub struct MemberStatus {
 pub struct Seen {
     /// Where it answers now, if it does.
     pub address: Option<String>,
-    /// The newest version of the link protocol that both speak, while it answers. Release 0.1.0 speaks 4, and 0.2.0 speaks 5.
+    /// The newest version of the link protocol that both speak, while it answers. Release 0.1.0 speaks 4, 0.2.0 and 0.3.0 speak 5, and 0.4.0 speaks 6.
     pub link_version: Option<u16>,
     /// The time since it sent a vote here, or a new certificate had its vote.
     pub last_vote_ms: Option<u64>,

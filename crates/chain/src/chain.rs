@@ -6,8 +6,8 @@ use std::time::Duration;
 use crate::epoch::Epochs;
 use crate::genesis::{SNAPSHOT_INTERVALS, default_block_transfers};
 use crate::{
-    BlockId, BlockTime, Committee, DEFAULT_BLOCK_LIMIT, Genesis, GenesisError, Hash, Header, Height,
-    Parameters, Slot, TimeRule, Timeline, UnixMs, ValidatorId,
+    BlockId, BlockTime, Committee, DEFAULT_BLOCK_LIMIT, Genesis, GenesisError, Hash, Header, Height, Rules,
+    Slot, TimeRule, Timeline, UnixMs, ValidatorId,
 };
 
 /// A genesis that has been checked, and the epochs that are known to follow from it.
@@ -87,9 +87,14 @@ impl Chain {
         self.committee(slot).leader(slot)
     }
 
+    /// What a block in `slot` obeys, or the latest rules if its epoch is not known.
+    pub fn rules(&self, slot: Slot) -> &Rules {
+        &self.epoch_at(slot).rules
+    }
+
     /// The most transfers that a block in `slot` may hold, and that its leader may propose.
     pub fn block_limit(&self, slot: Slot) -> usize {
-        self.epoch_at(slot).parameters.block_transfers as usize
+        self.rules(slot).block_limit()
     }
 
     /// Raises a `budget` that is sized for the default block limit in proportion to the largest that this chain has had.
@@ -109,7 +114,7 @@ impl Chain {
         (self.replay_window() / 4 * 2).clamp(*SNAPSHOT_INTERVALS.start(), *SNAPSHOT_INTERVALS.end())
     }
 
-    /// How many blocks could hold any one transfer. See [`Parameters::replay_window`].
+    /// How many blocks could hold any one transfer. See [`Parameters::replay_window`](crate::Parameters::replay_window).
     pub fn replay_window(&self) -> Height {
         self.genesis.parameters.replay_window
     }
@@ -121,8 +126,7 @@ impl Chain {
 
     /// The rule that dates a block in a slot.
     pub fn time_rule(&self, slot: Slot) -> TimeRule {
-        let Parameters { slot_ms, start_ms, .. } = self.genesis.parameters;
-        TimeRule { protocol: self.epoch_at(slot).parameters.protocol, slot_ms, start_ms }
+        self.rules(slot).time_rule()
     }
 
     /// The time of a block in `slot` on `parent`, whose leader's clock reads `clock_ms`.

@@ -9,8 +9,8 @@ use serde::{Deserialize, Serialize};
 
 use crate::{
     ApprovedProposal, BlockId, BlockKind, Chain, Committee, Domain, Finality, FinalityProof, Genesis, Hash,
-    Header, Height, Money, MoneySchedule, ProofError, ProposalError, SLOTS_PER_EPOCH, Slot, ValidatorId,
-    Verifier, VoteKey, epoch_of,
+    Header, Height, Money, MoneySchedule, ProofError, ProposalError, Rules, SLOTS_PER_EPOCH, Slot,
+    ValidatorId, Verifier, VoteKey, epoch_of,
 };
 
 /// Counts a chain's epochs, from 0.
@@ -18,15 +18,6 @@ pub type EpochNumber = u32;
 
 /// An epoch ends no sooner than so many replay windows after its reconfiguration block.
 const ACTIVATION_DELAY_WINDOWS: Height = 4;
-
-/// The parameters that a proposal can set.
-#[derive(Debug, Clone, Copy, PartialEq, Eq)]
-pub struct EpochParameters {
-    /// The version of the rules.
-    pub protocol: u16,
-    /// The most transfers that a block may hold.
-    pub block_transfers: u32,
-}
 
 /// A run of blocks with one committee, and one set of parameters.
 #[derive(Debug, Clone)]
@@ -40,7 +31,7 @@ pub struct Epoch {
     /// Who decides its slots.
     pub committee: Arc<Committee>,
     /// What its blocks obey.
-    pub parameters: EpochParameters,
+    pub rules: Rules,
     /// What their transfers obey.
     pub money: Arc<Money>,
     /// The change that began it, and why that is final.
@@ -236,16 +227,15 @@ type AddedKeys = HashMap<VoteKey, (EpochNumber, ValidatorId)>;
 
 impl Epochs {
     pub(crate) fn new(genesis: &Genesis, chain_id: Hash, money: Money) -> Self {
-        let (protocol, block_transfers) = (genesis.protocol, genesis.parameters.block_transfers);
         Self::from_first(Epoch {
             number: 0,
             hash: chain_id,
             first_height: 0,
             committee: Arc::new(Committee::of_genesis(chain_id, &genesis.validators)),
-            parameters: EpochParameters { protocol, block_transfers },
+            rules: Rules::of_genesis(genesis),
             money: Arc::new(money),
             proof: None,
-            largest_limit: block_transfers,
+            largest_limit: genesis.parameters.block_transfers,
         })
     }
 
@@ -416,9 +406,9 @@ impl Chain {
             } else {
                 Arc::new(preview.coming.with_id(hash))
             },
-            parameters: preview.parameters,
+            rules: preview.rules,
             money: Arc::new(preview.money),
-            largest_limit: before.largest_limit.max(preview.parameters.block_transfers),
+            largest_limit: before.largest_limit.max(preview.rules.block_transfers),
             proof: Some(Arc::new(proof)),
         })
     }

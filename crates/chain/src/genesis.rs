@@ -11,15 +11,9 @@ use sha2::{Digest, Sha256};
 use crate::keys::{POSSESSION_SUITE, parse_point};
 use crate::{
     Address, DEFAULT_BLOCK_LIMIT, Domain, Hash, Height, LATEST_TIME_MS, LinkKey, MAX_BLOCK_LIMIT,
-    MAX_VALIDATORS, MIN_BLOCK_LIMIT, Money, MoneyError, Parameter, SliceKey, Stake, UnixMs, ValidatorKeys,
-    VoteKey, VoteSignature,
+    MAX_VALIDATORS, MIN_BLOCK_LIMIT, Money, MoneyError, PROTOCOL, PROTOCOLS, Parameter, Rules, SliceKey,
+    Stake, UnixMs, ValidatorKeys, VoteKey, VoteSignature,
 };
-
-/// The version of the chain's rules and formats that a new chain gets. Links have versions of their own.
-pub const PROTOCOL: u16 = 2;
-
-/// The versions that this build knows.
-pub const PROTOCOLS: RangeInclusive<u16> = 1..=PROTOCOL;
 
 /// No genesis may let more accounts than this hold money at once.
 pub const MAX_ACCOUNTS: u64 = 1 << 31;
@@ -40,7 +34,7 @@ pub(crate) const SNAPSHOT_INTERVALS: RangeInclusive<Height> = 4..=128;
 #[serde(deny_unknown_fields)]
 #[cfg_attr(feature = "openapi", derive(utoipa::ToSchema))]
 pub struct Genesis {
-    /// The version of the chain's rules and formats: 1 or 2, and 1 if it is left out. It comes before the bytes in
+    /// The version of the chain's rules and formats: from 1 to 3, and 1 if it is left out. It comes before the bytes in
     /// [`Self::chain_id`], for it says how to read them.
     #[borsh(skip)]
     #[serde(default = "first_protocol")]
@@ -324,7 +318,7 @@ impl Genesis {
             return Err(GenesisError::ReplayWindow(replay_window));
         }
         if !(MIN_BLOCK_LIMIT..=MAX_BLOCK_LIMIT).contains(&(block_transfers as usize))
-            || self.protocol == 1 && !is_default_block_transfers(&block_transfers)
+            || Rules::of_genesis(self).predates_epochs() && !is_default_block_transfers(&block_transfers)
         {
             return Err(GenesisError::BlockLimit(block_transfers));
         }

@@ -8,8 +8,8 @@ use serde::{Deserialize, Serialize};
 
 use crate::committee::{Holder, Place};
 use crate::{
-    Aggregate, Chain, Committee, Domain, Entry, Epoch, EpochParameters, Hash, Height, MAX_BLOCK_LIMIT,
-    MAX_VALIDATORS, MIN_BLOCK_LIMIT, Member, MemberNumber, Money, MoneyError, PROTOCOL, Parameter, Signers,
+    Aggregate, Chain, Committee, Domain, Entry, Epoch, Hash, Height, MAX_BLOCK_LIMIT, MAX_VALIDATORS,
+    MIN_BLOCK_LIMIT, Member, MemberNumber, Money, MoneyError, PROTOCOL, Parameter, Rules, Signers,
     ValidatorKeys, Verifier, VoteKey, VoteSignature, quorum,
 };
 
@@ -95,7 +95,7 @@ pub enum ProposalError {
     Stake,
     /// The protocol would be too old.
     #[error(
-        "the protocol version cannot fall, and the first change of a chain of version 1 must set version 2"
+        "the protocol version cannot fall, and the first change of a chain of version 1 must set a later one"
     )]
     OldProtocol,
     /// The protocol would be too new.
@@ -127,8 +127,8 @@ pub struct Preview {
     pub present: Arc<Committee>,
     /// The committee then. It gets its own id only with the epoch change.
     pub coming: Committee,
-    /// The parameters then.
-    pub parameters: EpochParameters,
+    /// The rules then.
+    pub rules: Rules,
     /// The rules of money then.
     pub money: Money,
 }
@@ -190,9 +190,9 @@ impl Proposal {
         self.check_conflicts(&epoch.committee)?;
         self.check_keys(chain, epoch)?;
         let coming = self.committee_after(chain.id(), &epoch.committee)?;
-        let parameters = self.parameters_after(epoch.parameters)?;
+        let rules = self.rules_after(epoch.rules)?;
         let money = epoch.money.after(&chain.id(), &self.previous, &Vec::from_iter(self.settings()))?;
-        Ok(Preview { present: epoch.committee.clone(), coming, parameters, money })
+        Ok(Preview { present: epoch.committee.clone(), coming, rules, money })
     }
 
     fn check_conflicts(&self, present: &Committee) -> Result<(), ProposalError> {
@@ -258,7 +258,7 @@ impl Proposal {
         Ok(coming)
     }
 
-    fn parameters_after(&self, present: EpochParameters) -> Result<EpochParameters, ProposalError> {
+    fn rules_after(&self, present: Rules) -> Result<Rules, ProposalError> {
         let mut coming = present;
         for change in &self.changes {
             match *change {
@@ -269,7 +269,7 @@ impl Proposal {
         }
         if coming.protocol > PROTOCOL {
             Err(ProposalError::NewProtocol(coming.protocol))
-        } else if coming.protocol < present.protocol.max(2) {
+        } else if coming.protocol < present.protocol || coming.predates_epochs() {
             Err(ProposalError::OldProtocol)
         } else if !(MIN_BLOCK_LIMIT..=MAX_BLOCK_LIMIT).contains(&(coming.block_transfers as usize)) {
             Err(ProposalError::BlockLimit(coming.block_transfers))

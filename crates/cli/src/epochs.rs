@@ -89,9 +89,9 @@ fn row(Epoch { number, first_height, committee, hash, .. }: &Epoch) -> String {
     format!("{number:>5}  {first_height:>12}  {:>10}  {hash}", committee.ids().count())
 }
 
-fn entry(Epoch { number, first_height, committee, hash, parameters, .. }: &Epoch) -> Value {
+fn entry(Epoch { number, first_height, committee, hash, rules, .. }: &Epoch) -> Value {
     json!({ "epoch": number, "first_height": first_height, "hash": hash, "validators": committee.ids().count(),
-        "total_stake": committee.total(), "protocol": parameters.protocol, "block_transfers": parameters.block_transfers })
+        "total_stake": committee.total(), "protocol": rules.protocol, "block_transfers": rules.block_transfers })
 }
 
 #[test]

@@ -3,6 +3,7 @@
 //! 3. The messages of `tidewater_validator::Message`, on links that follow a peer to another address.
 //! 4. Introductions, by which two validators find each other through a third.
 //! 5. Gauges of the path's MTU, and long messages in halves.
+//! 6. The proofs and snapshots of protocol 3.
 //!
 //! Versions 1 and 2 had other messages. A change to any message needs a new version, or two builds would link up and then
 //! drop each other's in silence.
@@ -32,7 +33,16 @@ impl Versions {
     pub const WITH_EPOCHS: u16 = 5;
 
     /// All that this build can speak.
-    pub const BUILT: Self = Self { oldest: 3, newest: 5 };
+    pub const BUILT: Self = Self { oldest: 3, newest: 6 };
+
+    /// The first version whose builds know the chain's `protocol`. Each protocol brings one, so that a link shows who is ready.
+    pub fn first_with(protocol: u16) -> u16 {
+        match protocol {
+            ..=1 => Self::BUILT.oldest,
+            2 => Self::WITH_EPOCHS,
+            _ => 6,
+        }
+    }
 
     /// Whether this is some of [`Self::BUILT`], and nothing else.
     pub fn are_built(self) -> bool {

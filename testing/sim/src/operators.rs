@@ -60,7 +60,8 @@ impl World<'_> {
                 Step::BlockLimit(limit) => Change::Set(Parameter::BlockTransfers(limit)),
             };
             let test = TestChain { chain: chain.clone(), allocations: Vec::new() };
-            let settings = self.plan.money.settings(Some(chain)).into_iter().chain([Parameter::Protocol(2)]);
+            let protocol = Parameter::Protocol(self.plan.upgrades_to.max(self.plan.protocol));
+            let settings = self.plan.money.settings(Some(chain)).into_iter().chain([protocol]);
             let proposal = test.propose(steps.iter().map(change).chain(settings.map(Change::Set)).collect());
             test.approve(Proposal { expires: proposal.expires + u64::from(is_rival), ..proposal })
         });

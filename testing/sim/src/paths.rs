@@ -34,6 +34,11 @@ impl Paths {
             (plan.commit_time > 0, "plan: final blocks take time"),
             (!plan.wall_clocks.jumps.is_empty(), "plan: wrong wall clocks"),
             (plan.protocol == 2, "plan: protocol 2"),
+            (plan.protocol == 3, "plan: protocol 3"),
+            (
+                plan.succession.is_some() && plan.protocol < 3 && plan.upgrades_to == 3,
+                "plan: an upgrade to protocol 3",
+            ),
             (plan.replay_window <= 8, "plan: a replay window of a few blocks"),
             (plan.is_crawl, "plan: a crawl"),
             (plan.is_siege, "plan: a siege"),

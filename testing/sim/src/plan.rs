@@ -34,6 +34,8 @@ pub(super) struct Plan {
     pub(super) seed: u64,
     /// The chain's id binds it, so it also changes who leads.
     pub(super) protocol: u16,
+    /// The protocol that its first change of committee moves it to, if it has an older one.
+    pub(super) upgrades_to: u16,
     /// If the committee changes, those of the last, with none for the keys that have left by then.
     pub(super) stakes: Vec<Stake>,
     pub(super) succession: Option<Succession>,
@@ -93,6 +95,7 @@ impl Plan {
         Self {
             seed,
             protocol: 1,
+            upgrades_to: 2,
             stakes,
             succession: None,
             relay_cap_percent: None,

@@ -15,7 +15,7 @@ pub(crate) fn broken() -> Vec<(&'static str, Genesis, &'static str)> {
     let identity = VoteKey(edited(&[0; 96], |bytes| bytes[0] = 0xc0));
     let (shared, unsigned) = ("\"v1\" shares a key", "\"v1\" is not signed");
     vec![
-        ("another version", with(|g| g.protocol = 3), "of protocol version 3"),
+        ("another version", with(|g| g.protocol = 4), "of protocol version 4"),
         ("version 0", with(|g| g.protocol = 0), "of protocol version 0"),
         ("no validators", with(|g| g.validators.clear()), "lists 0"),
         ("no stake", with(|g| g.validators[0].stake = 0), "needs some stake"),

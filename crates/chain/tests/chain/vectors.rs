@@ -125,7 +125,7 @@ fn epochs() -> Value {
         let proposal = epoch.proof.as_ref().map(|proof| &proof.change.approved.proposal);
         json!({
             "number": epoch.number, "hash": epoch.hash, "first_height": epoch.first_height,
-            "protocol": epoch.parameters.protocol, "block_transfers": epoch.parameters.block_transfers,
+            "protocol": epoch.rules.protocol, "block_transfers": epoch.rules.block_transfers,
             "committee_id": committee.id(), "committee": list(committee.by_member(), member),
             "leaders": list((epoch.first_slot()..).step_by(4).take(16), leader),
             "proof": epoch.proof, "proof_bytes": epoch.proof.as_ref().map(bytes),

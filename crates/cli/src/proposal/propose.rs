@@ -20,13 +20,14 @@ const LIFETIME: Duration = Duration::from_secs(7 * 86_400);
 
 /// Print a proposal to change the committee or a parameter. It needs no key, and changes nothing yet
 ///
-/// All its changes take effect together. A member is given by its name, or by its number in `tidewater validators`, as #3. A chain of an older protocol is also
-/// moved to the latest.
+/// All its changes take effect together. A member is given by its name, or by its number in `tidewater validators`, as #3. A chain of protocol 1
+/// is also moved to protocol 2.
 #[derive(clap::Args)]
 #[command(after_help = "Examples:
   tidewater propose --admit di.json=15 > proposal.json
   tidewater propose --remove cy --stake bo=30 > proposal.json
-  tidewater propose --replace ana=ana-new.json > proposal.json")]
+  tidewater propose --replace ana=ana-new.json > proposal.json
+  tidewater propose --protocol 3 > proposal.json")]
 pub(crate) struct Propose {
     /// Admit a validator: the entry that it has published, and its stake
     #[arg(long, value_name = "ENTRY=STAKE", value_parser = parse_member, num_args = 1..)]
@@ -43,6 +44,9 @@ pub(crate) struct Propose {
     /// Set the most transfers that a block may hold, from 250 to 100,000
     #[arg(long, value_name = "N")]
     block_transfers: Option<u32>,
+    /// Move the chain to this version of the protocol. Upgrade every client, follower and validator first
+    #[arg(long, value_name = "VERSION")]
+    protocol: Option<u16>,
     /// The last height at which it can be enacted [default: a week's blocks from now]
     #[arg(long, value_name = "HEIGHT")]
     expires: Option<Height>,
@@ -64,7 +68,7 @@ impl Propose {
         let height = client.height().await?;
         client.sync_epochs().await?;
         let (chain, epoch) = (client.chain(), client.chain().latest_epoch());
-        let expires = self.expires.unwrap_or(height + LIFETIME.div_duration_f64(chain.slot_time()) as Height);
+        let expires = self.expires.unwrap_or(height + epoch.rules.slots_in(LIFETIME));
         ensure!(expires > height, "the chain is at height {height} already; give a later --expires, or none");
         let proposal = Proposal { previous: epoch.hash, expires, changes: self.changes(epoch)? };
         let summary = Summary::new(chain, &proposal, &super::preview(chain, &proposal)?);
@@ -74,7 +78,7 @@ impl Propose {
         print(&serde_json::to_string_pretty(&proposal)?)
     }
 
-    fn changes(&self, Epoch { committee, parameters, money, .. }: &Epoch) -> Result<Vec<Change>> {
+    fn changes(&self, Epoch { committee, rules, money, .. }: &Epoch) -> Result<Vec<Change>> {
         let mut changes = Vec::new();
         for (path, stake) in &self.admit {
             changes.push(Change::Admit(Member { stake: *stake, entry: read_entry(path)? }));
@@ -92,8 +96,15 @@ impl Propose {
         let needs_cap = money.max_accounts.is_none() && (issuer.is_some() || self.least_balance.is_some());
         changes.extend(self.rules.settings(issuer, needs_cap)?.into_iter().map(Change::Set));
         changes.extend(self.least_balance.map(Parameter::LeastBalance).map(Change::Set));
-        changes
-            .extend((parameters.protocol < PROTOCOL).then_some(Change::Set(Parameter::Protocol(PROTOCOL))));
+        // An upgrade shuts out old clients, so it rides on another change only where that needs it.
+        let unasked = if changes.is_empty() { PROTOCOL } else { rules.protocol.max(2) };
+        let protocol = Some(self.protocol.unwrap_or(unasked)).filter(|&it| it != rules.protocol);
+        changes.extend(protocol.map(Parameter::Protocol).map(Change::Set));
+        ensure!(
+            !changes.is_empty() || self.protocol.is_none(),
+            "the chain has protocol {} already",
+            rules.protocol
+        );
         ensure!(!changes.is_empty(), "say what is to change; `tidewater propose --help` lists the options");
         Ok(changes)
     }

@@ -69,7 +69,7 @@ impl fmt::Display for Summary {
 }
 
 fn describe(change: &Change, Preview { present, coming, money, .. }: &Preview, epoch: &Epoch) -> String {
-    let (now, show) = (epoch.parameters, |units: u64| shown(units, money.currency));
+    let (now, show) = (epoch.rules, |units: u64| shown(units, money.currency));
     let member = |number: MemberNumber| {
         let id = present.validator_of(number).expect("the proposal has been checked");
         (&present.entry(id).expect("a member has an entry").name, share(present.stake(id), present))
@@ -92,7 +92,7 @@ fn describe(change: &Change, Preview { present, coming, money, .. }: &Preview, e
             }
         },
         Change::Set(Parameter::Protocol(version)) => format!(
-            "Change the protocol from version {} to {version}. A validator or follower that has not been upgraded stops there.",
+            "Change the protocol from version {} to {version}. A validator, follower or client that has not been upgraded stops there.",
             now.protocol
         ),
         Change::Set(Parameter::BlockTransfers(limit)) => format!(

@@ -1,33 +1,29 @@
-//! Whether enough of the stake knows epochs. A validator of release 0.1.0 stops at the first change, and its approval shows
-//! nothing, for another program may have made that.
+//! Whether enough of the stake runs a release that knows the coming protocol. An older validator stops at the change, and its
+//! approval shows nothing, for another program may have made that.
 
 use std::collections::HashMap;
 
 use anyhow::{Result, ensure};
 use futures_util::future::join_all;
-use tidewater_chain::{Chain, Committee, Entry, Preview, ValidatorId, quorum};
+use tidewater_chain::{Chain, Committee, Entry, Preview, Rules, ValidatorId, quorum};
 use tidewater_client::Endpoint;
 use tidewater_net::Versions;
 
 use crate::members;
 use crate::output::list;
 
-pub(super) async fn check(
-    chain: &Chain,
-    Preview { present, coming, .. }: &Preview,
-    nodes: &[Endpoint],
-) -> Result<()> {
-    // That release runs only a genesis of protocol 1, and only with a key that is in it.
-    if chain.epoch_at_height(0).parameters.protocol > 1 {
-        return Ok(());
-    }
+pub(super) async fn check(chain: &Chain, preview: &Preview, nodes: &[Endpoint]) -> Result<()> {
+    let Preview { present, coming, rules: Rules { protocol, .. }, .. } = preview;
+    // Keys that have only ever been members under this protocol were started by a release that knows it.
+    let older = chain.epochs().take_while(|epoch| epoch.rules.protocol < *protocol);
+    let Some(last_older) = older.last() else { return Ok(()) };
     let (versions, faults) = link_versions(nodes).await;
     let may_be_old = |&(id, entry): &(ValidatorId, &Entry)| {
-        chain.genesis_committee().validator_with(&entry.vote_key).is_some()
-            && versions.get(&id).is_none_or(|&version| version < Versions::WITH_EPOCHS)
+        last_older.committee.validator_with(&entry.vote_key).is_some()
+            && versions.get(&id).is_none_or(|&version| version < Versions::first_with(*protocol))
     };
-    // After the first change, the present committee has no more voters to lose.
-    let at_risk = (chain.latest_epoch().number == 0).then_some(&**present);
+    // After the upgrade, the present committee has no more voters to lose.
+    let at_risk = (chain.latest_epoch().number == last_older.number).then_some(&**present);
     at_risk.into_iter().chain([coming]).try_for_each(|committee: &Committee| {
         let (doubtful, upgraded): (Vec<_>, Vec<_>) = committee.entries().partition(may_be_old);
         let name = |(id, entry): (_, &Entry)| match versions.get(&id) {
@@ -36,7 +32,7 @@ pub(super) async fn check(
         };
         ensure!(
             committee.reaches(upgraded.iter().map(|it| committee.stake(it.0)).sum(), quorum::ONE_ROUND),
-            "over 20% of the stake may still run release 0.1.0, and would stop voting: {}. Have it upgraded and running, \
+            "over 20% of the stake may run a release that lacks protocol {protocol}, and would stop voting: {}. Have it upgraded and running, \
              and name a validator that hears it with --api, or give --force{faults}",
             list(doubtful.into_iter().map(name), "")
         );

@@ -59,14 +59,14 @@ fn a_start_may_be_agreed_in_advance_but_init_refuses_it_until_then() {
 }
 
 #[test]
-fn a_genesis_is_of_protocol_2_unless_protocol_1_is_asked_for() {
+fn a_genesis_is_of_protocol_3_unless_an_older_one_is_asked_for() {
     let folder = prepare(9000);
-    for (flag, protocol) in [("", 2), ("--protocol 1", 1)] {
+    for (flag, protocol) in [("", 3), ("--protocol 2", 2), ("--protocol 1", 1)] {
         folder.ok(&format!("{ASSEMBLE} {flag} --out {protocol} ana.json=1"));
         let genesis: Value = serde_json::from_str(&folder.read(&format!("{protocol}/genesis.json"))).unwrap();
         assert_eq!(genesis["protocol"], protocol);
     }
-    folder.fails(&format!("{ASSEMBLE} --protocol 3 ana.json=1"), &["--protocol"]);
+    folder.fails(&format!("{ASSEMBLE} --protocol 4 ana.json=1"), &["--protocol"]);
 }
 
 #[test]

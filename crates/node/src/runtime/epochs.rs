@@ -24,7 +24,7 @@ impl EpochWatch {
 
     pub(super) fn look(&mut self, node: &Handle, validator: &Validator) {
         let latest = node.chain.latest_epoch();
-        if latest.number > 0 && node.chain.epoch_at_height(0).parameters.protocol == 1 {
+        if latest.number > 0 && node.chain.rules(0).predates_epochs() {
             let may_be_old = |&peer: &_| node.network.version(peer) < Some(Versions::WITH_EPOCHS);
             node.inbox.ignore_bans_of(self.roster.ids().filter(may_be_old).collect());
         }

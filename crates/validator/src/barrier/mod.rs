@@ -151,7 +151,7 @@ fn retry_interval(cx: &Context, committee: &Committee) -> Duration {
 /// The least time from the start of one round to that of the next.
 fn interval(cx: &Context, committee: &Committee) -> Duration {
     let ([shortest, longest], for_all) = (SMALL_INTERVALS, TIME_PER_PEER * committee.size() as u32);
-    let least = if cx.chain.genesis().protocol == 1 { longest } else { shortest };
+    let least = if cx.chain.rules(0).predates_epochs() { longest } else { shortest };
     (2 * for_all).clamp(least, longest).max(for_all)
 }
 

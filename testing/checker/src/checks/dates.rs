@@ -78,7 +78,7 @@ impl Dating {
         let was = self.was(parent);
         let mut unix_ms = leader_ms.max(was).min(was + 2 * self.slot_ms);
         let Time { mut leap_ms, mut leap_support, .. } = parent.1;
-        let mut back = self.protocol == 2 && leap_support > 0 && leap_ms < was;
+        let mut back = self.protocol >= 2 && leap_support > 0 && leap_ms < was;
         let windows = slot.div_ceil(4).saturating_sub(parent.0.div_ceil(4));
         if windows > 0 {
             let support = leap_support.saturating_sub(u8::try_from(windows - 1).unwrap_or(u8::MAX));
@@ -88,7 +88,7 @@ impl Dating {
             match leap_support {
                 0 => {
                     (leap_ms, leap_support) = (leader_ms, 1);
-                    back = self.protocol == 2 && leader_ms + 2 * far_ms < unix_ms;
+                    back = self.protocol >= 2 && leader_ms + 2 * far_ms < unix_ms;
                 }
                 LEAP_SUPPORT.. if back => (unix_ms, back) = (leap_ms, false),
                 LEAP_SUPPORT.. => unix_ms = unix_ms.max(leap_ms),

@@ -87,8 +87,8 @@ impl Parameters {
                 Setting::Currency { .. } => is_allowed &= !std::mem::replace(&mut next.has_currency, true),
             }
         }
-        ensure!(next.protocol <= 2, "NewProtocol");
-        ensure!(next.protocol >= if previous.is_some() { 2 } else { 1 }, "OldProtocol");
+        ensure!(next.protocol <= 3, "NewProtocol");
+        ensure!(next.protocol >= if previous.is_some() { self.protocol.max(2) } else { 1 }, "OldProtocol");
         ensure!((250..=100_000).contains(&next.block_transfers), "BlockLimit");
         let is_former = |it: &Address| next.former_issuers.contains(it);
         let rules = [

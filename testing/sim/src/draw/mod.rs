@@ -71,10 +71,16 @@ pub(crate) const MONEY_SEEDS: Range<u64> = 7_000_000..8_000_000;
 /// In all of these the committee changes too, in an [`upheaval`].
 pub(crate) const UPHEAVAL_SEEDS: Range<u64> = 8_000_000..9_000_000;
 
+/// Each of these has the plan of the seed that is this range's start lower, on protocol 3. If its committee changes, half
+/// begin on that seed's protocol, and upgrade.
+pub(crate) const PROTOCOL_3_SEEDS: Range<u64> = 3_000_000_000..4_000_000_000;
+
 impl Plan {
     /// Each choice has a random stream of its own, so that a new one leaves the plans of most seeds as they were.
     pub(crate) fn draw(seed: u64) -> Self {
-        if MANGLE_SEEDS.contains(&seed) {
+        if PROTOCOL_3_SEEDS.contains(&seed) {
+            return Self::draw_for_protocol_3(seed);
+        } else if MANGLE_SEEDS.contains(&seed) {
             return Self::draw_mangled(seed);
         } else if MONEY_SEEDS.contains(&seed) {
             return Self::draw_with_money(seed);
@@ -96,6 +102,12 @@ impl Plan {
             plan.draw_large_committee(rng);
         }
         plan
+    }
+
+    fn draw_for_protocol_3(seed: u64) -> Self {
+        let plan = Self::draw(seed - PROTOCOL_3_SEEDS.start);
+        let upgrades = plan.succession.is_some() && seed::rng(seed, "protocol", 0).random();
+        Self { seed, protocol: if upgrades { plan.protocol } else { 3 }, upgrades_to: 3, ..plan }
     }
 
     /// All but the protocol. A test that pins a seed keeps its leaders so.

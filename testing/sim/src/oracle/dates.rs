@@ -57,7 +57,7 @@ impl<'a> Dates<'a> {
             paths.reach("time: leapt back");
             let is_mended = std::mem::take(&mut self.has_false_start)
                 && (true_time(0) - FAR_MS..=true_time(now) + slack_ms).contains(&time);
-            let is_leap = self.plan.protocol == 2 && time + 2 * FAR_MS < before;
+            let is_leap = self.plan.protocol >= 2 && time + 2 * FAR_MS < before;
             require!(
                 is_leap && (is_mended || self.are_clocks_outnumbered()),
                 "time",

@@ -202,6 +202,24 @@ fn a_chain_of_protocol_1_moves_to_protocol_2_with_its_first_change_and_keeps_its
 }
 
 #[test]
+fn a_running_chain_moves_to_protocol_3_only_when_asked_and_keeps_its_receipts() {
+    for first in [1, 2] {
+        let chain = Chain::founded(&[1, 1], 0, &format!("--protocol {first}"));
+        chain.pay(0, "before.json");
+        chain.propose("--stake v1=2", 0..2);
+        assert!(!chain.folder.read("proposal.json").contains(r#""protocol": 3"#));
+        chain.propose("--protocol 3", 0..2);
+        chain.enact();
+        chain.votes_in(1, 0..2);
+        chain.pay(1, "after.json");
+        chain.verifies(&["before.json", "after.json"]);
+        chain.propose("--stake v1=2", 0..2);
+        chain.enact();
+        chain.votes_in(2, 0..2);
+    }
+}
+
+#[test]
 fn a_second_proposal_waits_for_the_boundary_of_the_first() {
     let chain = Chain::founded(&[1], 0, "");
     chain.propose("--stake v0=2", [0]);

@@ -112,6 +112,18 @@ fn no_change_is_enacted_while_a_quarter_is_not_known_to_be_upgraded() {
 }
 
 #[test]
+fn protocol_3_is_not_enacted_while_a_quarter_links_as_release_0_3_does() {
+    let mut chain = Chain::prepare_with(&[3, 1], 0, "--protocol 2");
+    chain.set(1, "link_versions = [3, 5]");
+    chain.launch();
+    eventually("the link", || chain.members(0)[1]["seen"]["link_version"] == 5);
+    chain.propose("--protocol 3", 0..2);
+    chain.folder.fails(&chain.enactment(), &["lacks protocol 3", "\"v1\" (link 5)", "--force"]);
+    chain.propose("--stake v1=2", 0..2);
+    assert!(chain.folder.ok(&format!("{} --dry-run", chain.enactment())).contains("can be enacted"));
+}
+
+#[test]
 fn an_enactment_that_waits_at_a_leaver_ends_and_says_to_ask_another() {
     let mut chain = Chain::prepare_with(&[9, 1], 0, "--replay-window 24");
     chain.launch();
