@@ -3,7 +3,9 @@
 use borsh::{BorshDeserialize, BorshSerialize};
 use serde::{Deserialize, Serialize};
 
-use crate::{BlockId, ProofError, Signers, Slot, Verified, Verifier, Vote, VoteSignature, quorum};
+use crate::{
+    BlockId, HistoryPath, ProofError, Signers, Slot, Verified, Verifier, Vote, VoteSignature, quorum,
+};
 
 /// Many validators' signatures over one vote, summed.
 #[derive(
@@ -148,7 +150,7 @@ impl Certificate {
     }
 }
 
-/// The certificates that make a block final by themselves.
+/// What makes a block final by itself.
 #[derive(Debug, Clone, PartialEq, Eq, Hash, BorshSerialize, BorshDeserialize, Serialize, Deserialize)]
 #[serde(rename_all = "snake_case")]
 #[cfg_attr(feature = "openapi", derive(utoipa::ToSchema))]
@@ -163,6 +165,8 @@ pub enum Finality {
         /// Makes it final.
         finalization: Certificate,
     },
+    /// A path to the root of history in a later change. It takes the place of certificates whose committee has retired.
+    History(HistoryPath),
 }
 
 impl Finality {
@@ -174,21 +178,25 @@ impl Finality {
                 notarization: Certificate { claim: Claim::Notar(block), .. },
                 finalization,
             } => (finalization.claim == Claim::Final(block.slot)).then_some(*block),
+            Self::History(path) => Some(path.block),
             _ => None,
         }
     }
 
-    /// The one or two certificates.
+    /// The one or two certificates. A path has none.
     pub fn certificates(&self) -> Vec<&Certificate> {
         match self {
             Self::OneRound(certificate) => vec![certificate],
             Self::TwoRounds { notarization, finalization } => vec![notarization, finalization],
+            Self::History(_) => Vec::new(),
         }
     }
 
-    /// Checks the certificates, and returns the block that they prove final.
+    /// Checks the certificates, and returns the block that they name. It does not ask whether their signers have retired, and
+    /// refuses a path, which needs the block's header: [`crate::FinalityProof::verify`] does both.
     pub fn verify(&self, verifier: &dyn Verifier) -> Result<BlockId, ProofError> {
-        let block = self.block().ok_or(ProofError::WrongCertificate)?;
+        let block =
+            self.block().filter(|_| !matches!(self, Self::History(_))).ok_or(ProofError::WrongCertificate)?;
         self.certificates().into_iter().try_for_each(|certificate| certificate.check(verifier))?;
         Ok(block)
     }

@@ -5,6 +5,7 @@ use std::time::Duration;
 
 use crate::epoch::Epochs;
 use crate::genesis::{SNAPSHOT_INTERVALS, default_block_transfers};
+use crate::retirement::Retirement;
 use crate::{
     BlockId, BlockTime, Committee, DEFAULT_BLOCK_LIMIT, Genesis, GenesisError, Hash, Header, Height, Rules,
     Slot, TimeRule, Timeline, UnixMs, ValidatorId,
@@ -16,6 +17,7 @@ pub struct Chain {
     genesis: Genesis,
     id: Hash,
     pub(crate) epochs: Epochs,
+    pub(crate) retirement: Retirement,
     timeline: Timeline,
 }
 
@@ -42,6 +44,7 @@ impl Chain {
             epochs: Epochs::new(&genesis, id, genesis.money()?),
             genesis,
             id,
+            retirement: Retirement::default(),
             timeline: Timeline::default(),
         })
     }
@@ -49,7 +52,13 @@ impl Chain {
     /// The same chain, as one who knows only its genesis has it.
     pub fn at_genesis(&self) -> Self {
         let epochs = Epochs::from_first(self.epoch_at(0).clone());
-        Self { genesis: self.genesis.clone(), id: self.id, epochs, timeline: Timeline::default() }
+        Self {
+            genesis: self.genesis.clone(),
+            id: self.id,
+            epochs,
+            retirement: Retirement::default(),
+            timeline: Timeline::default(),
+        }
     }
 
     /// The chain's id.

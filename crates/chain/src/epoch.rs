@@ -1,6 +1,7 @@
 //! Epochs, the changes that lead from one to the next, and their proofs. See `docs/design/epochs.md`.
 
 use std::collections::HashMap;
+use std::io;
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::sync::{Arc, Mutex, MutexGuard, OnceLock, PoisonError};
 
@@ -9,8 +10,8 @@ use serde::{Deserialize, Serialize};
 
 use crate::{
     ApprovedProposal, BlockId, BlockKind, Chain, Committee, Domain, Finality, FinalityProof, Genesis, Hash,
-    Header, Height, Money, MoneySchedule, ProofError, ProposalError, Rules, SLOTS_PER_EPOCH, Slot,
-    ValidatorId, Verifier, VoteKey, epoch_of,
+    Header, Height, HistoryRoot, Money, MoneySchedule, ProofError, ProposalError, Rules, SLOTS_PER_EPOCH,
+    Slot, ValidatorId, Verifier, VoteKey, epoch_of,
 };
 
 /// Counts a chain's epochs, from 0.
@@ -48,21 +49,54 @@ impl Epoch {
 }
 
 /// What a reconfiguration block announces.
-#[derive(Debug, Clone, PartialEq, Eq, BorshSerialize, BorshDeserialize, Serialize, Deserialize)]
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
 #[cfg_attr(feature = "openapi", derive(utoipa::ToSchema))]
 pub struct EpochChange {
     /// The epoch that it begins.
     pub epoch: u32,
     /// The height of the boundary block, which is the last of the epoch before.
     pub boundary_height: u64,
+    /// Commits to the earlier blocks. Only a change that is announced under protocol 3 or later has it.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub history: Option<HistoryRoot>,
     /// What changes, and who has approved it.
     pub approved: ApprovedProposal,
+}
+
+/// Set in the bytes of a change's `epoch` if it has a root of history. One without has no byte to say so.
+const HAS_HISTORY: u32 = 1 << 31;
+
+impl BorshSerialize for EpochChange {
+    fn serialize<W: io::Write>(&self, writer: &mut W) -> io::Result<()> {
+        let Self { epoch, boundary_height, history, approved } = self;
+        match history {
+            Some(history) => {
+                BorshSerialize::serialize(&(epoch | HAS_HISTORY, boundary_height, history, approved), writer)
+            }
+            None => BorshSerialize::serialize(&(epoch, boundary_height, approved), writer),
+        }
+    }
+}
+
+impl BorshDeserialize for EpochChange {
+    fn deserialize_reader<R: io::Read>(reader: &mut R) -> io::Result<Self> {
+        let (epoch, boundary_height) = <(u32, u64)>::deserialize_reader(reader)?;
+        let history =
+            (epoch & HAS_HISTORY != 0).then(|| HistoryRoot::deserialize_reader(reader)).transpose()?;
+        let approved = ApprovedProposal::deserialize_reader(reader)?;
+        Ok(Self { epoch: epoch & !HAS_HISTORY, boundary_height, history, approved })
+    }
 }
 
 impl EpochChange {
     /// What the reconfiguration block at `height` announces, if it ends `epoch` with `approved`.
     pub fn new(chain: &Chain, epoch: EpochNumber, height: Height, approved: ApprovedProposal) -> Self {
-        Self { epoch: epoch + 1, boundary_height: chain.boundary_height_after(height), approved }
+        Self {
+            epoch: epoch + 1,
+            boundary_height: chain.boundary_height_after(height),
+            history: None,
+            approved,
+        }
     }
 
     /// Its hash on the chain `chain_id`, which is the `register` of the reconfiguration block.
@@ -124,7 +158,7 @@ impl EpochChangeProof {
         match &self.block {
             Announcement::Reconfiguration(proof) => {
                 change.fits(chain, proof.header.slot, proof.header.height)?;
-                let certified = proof.descendants.last().unwrap_or(&proof.header);
+                let certified = proof.certified();
                 if proof.header.kind() != BlockKind::Reconfiguration(hash)
                     || !change.ends_epoch_of(certified.slot)
                     || certified.height > change.boundary_height
@@ -132,7 +166,7 @@ impl EpochChangeProof {
                     return Err(EpochError::WrongBlock);
                 }
                 if !is_trusted {
-                    proof.verify(verifier)?;
+                    proof.verify_signed(verifier)?;
                 }
             }
             Announcement::Suffix { header, finality } => {
@@ -169,8 +203,14 @@ impl EndProof {
         epoch_of(self.boundary.slot)
     }
 
-    /// Checks the proof, and returns the id of the boundary block.
+    /// Checks the proof, and returns the id of the boundary block. A retired committee's certificates do not pass.
     pub fn verify(&self, verifier: &dyn Verifier) -> Result<BlockId, ProofError> {
+        let block = self.verify_signed(verifier)?;
+        verifier.chain().check_not_retired(self.boundary.slot).map(|()| block)
+    }
+
+    /// The same, but retired keys pass too.
+    pub fn verify_signed(&self, verifier: &dyn Verifier) -> Result<BlockId, ProofError> {
         let chain = verifier.chain();
         let next = chain.epoch_after(self.boundary.slot).ok_or(ProofError::UnknownEpoch)?;
         let block = self.boundary.id(&chain.id());
@@ -387,7 +427,7 @@ impl Chain {
         verifier: &dyn Verifier,
         is_trusted: bool,
     ) -> Result<Epoch, EpochError> {
-        let EpochChange { epoch: number, boundary_height, ref approved } = proof.change;
+        let EpochChange { epoch: number, boundary_height, ref approved, .. } = proof.change;
         let before =
             number.checked_sub(1).and_then(|it| self.epoch(it.into())).ok_or(EpochError::Gap(number))?;
         let hash = proof.check_block(verifier, is_trusted)?;

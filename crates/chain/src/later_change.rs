@@ -21,7 +21,7 @@ pub fn proves_some_change(verifier: &dyn Verifier, number: EpochNumber, proof: &
     };
     let is_final = |bytes| match borsh::from_slice(bytes) {
         Ok(Announcement::Reconfiguration(it)) => {
-            it.descendants.iter().all(is_before) && it.verify(verifier).is_ok()
+            it.descendants.iter().all(is_before) && it.verify_signed(verifier).is_ok()
         }
         Ok(Announcement::Suffix { header, finality }) => {
             finality.verify(verifier) == Ok(header.id(&chain.id()))

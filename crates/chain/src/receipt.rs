@@ -43,6 +43,15 @@ pub enum ProofError {
     /// A header is a suffix block's, or its height or its transfer is not of its slot's epoch.
     #[error("a header is of no block that the chain can have: the proof is forged")]
     WrongEpoch,
+    /// The signatures are good, but their committee has retired, and no hashes tie the block to a later one.
+    #[error(
+        "the block is signed by a committee that has since retired, and nothing ties it to a later one, so it may be forged; \
+         renew the proof at a node"
+    )]
+    Untied,
+    /// The path does not lead to the root of history in the change that it names.
+    #[error("the block is not in the chain's history: the proof is forged or damaged")]
+    NotInHistory,
     /// The reader has been shown two proven changes to this epoch, and believes no signature since.
     #[error("{}", crate::EpochError::Rival(*.0))]
     Rival(crate::EpochNumber),
@@ -61,9 +70,32 @@ pub struct FinalityProof {
 }
 
 impl FinalityProof {
-    /// Checks the proof, and returns the id of the block in `header`.
+    /// Checks the proof, and returns the id of the block in `header`. A retired committee's certificates do not pass.
     pub fn verify(&self, verifier: &dyn Verifier) -> Result<BlockId, ProofError> {
-        let chain_id = verifier.chain().id();
+        let (chain, certified) = (verifier.chain(), self.certified());
+        if let Finality::History(path) = &self.finality {
+            // The places of the headers may depend on the epoch that it names.
+            path.verify(chain, certified.height)?;
+            return self.check_headers(chain);
+        }
+        let block = self.verify_signed(verifier)?;
+        chain.check_not_retired(certified.slot).map(|()| block)
+    }
+
+    /// Checks only that a committee's keys have certified the block, which retired keys can do too. That is enough where
+    /// something else ties the block to the present.
+    pub fn verify_signed(&self, verifier: &dyn Verifier) -> Result<BlockId, ProofError> {
+        let block = self.check_headers(verifier.chain())?;
+        self.finality.verify(verifier).map(|_| block)
+    }
+
+    /// The header that `finality` is about.
+    pub fn certified(&self) -> &Header {
+        self.descendants.last().unwrap_or(&self.header)
+    }
+
+    fn check_headers(&self, chain: &Chain) -> Result<BlockId, ProofError> {
+        let chain_id = chain.id();
         let block = self.header.id(&chain_id);
         let certified = self.finality.block().ok_or(ProofError::WrongCertificate)?;
         let reached = self
@@ -73,10 +105,8 @@ impl FinalityProof {
         if reached.map(|last| last.id(&chain_id)) != Some(certified) {
             return Err(ProofError::BrokenChain);
         }
-        std::iter::once(&self.header)
-            .chain(&self.descendants)
-            .try_for_each(|it| verifier.chain().check_place(it))?;
-        self.finality.verify(verifier).map(|_| block)
+        std::iter::once(&self.header).chain(&self.descendants).try_for_each(|it| chain.check_place(it))?;
+        Ok(block)
     }
 
     /// Checks the proof, and returns what it says of `slot`.

@@ -42,8 +42,14 @@ impl SnapshotCertificate {
         self.manifest.header.height
     }
 
-    /// Checks the signers' stake and their signature.
+    /// Checks the signers' stake and their signature, and that they have not retired.
     pub fn verify(&self, verifier: &dyn Verifier) -> Result<(), ProofError> {
+        self.verify_signed(verifier)?;
+        verifier.chain().check_not_retired(self.manifest.header.slot)
+    }
+
+    /// The same, but retired keys pass too.
+    pub fn verify_signed(&self, verifier: &dyn Verifier) -> Result<(), ProofError> {
         let (chain, signers) = (verifier.chain(), &self.attested.signers);
         let slot = self.manifest.header.slot;
         let committee = chain.committee(slot);

@@ -320,7 +320,7 @@ impl Message {
         let slot = match self {
             Self::Votes(votes) => votes.first()?.vote.slot(),
             Self::Certificate(certificate) => certificate.claim.slot(),
-            Self::Finality(finality) => finality.certificates()[0].claim.slot(),
+            Self::Finality(finality) => finality.certificates().first()?.claim.slot(),
             Self::Snapshot(tidewater_snapshot::Message::Certificate(it)) => it.manifest.header.slot,
             Self::Ask(ask) => ask.finalized.saturating_add(1),
             Self::Hello(hello) => hello.certified.checked_add(1)?,

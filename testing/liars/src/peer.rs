@@ -169,7 +169,10 @@ fn falsify(plot: &mut Plot, message: &mut Message) {
         },
         Message::Finality(finality) => {
             let (Finality::OneRound(named) | Finality::TwoRounds { notarization: named, .. }) =
-                &mut **finality;
+                &mut **finality
+            else {
+                return;
+            };
             named.claim = tidewater_chain::Claim::FastFinal(invented(named.claim.slot()));
             **finality = Finality::OneRound(named.clone());
         }

@@ -118,6 +118,7 @@ impl Paths {
             _ if !proof.descendants.is_empty() => "final: through a descendant",
             Finality::OneRound(_) => "final: in one round",
             Finality::TwoRounds { .. } => "final: in two rounds",
+            Finality::History(_) => "final: by the root of history",
         });
     }
 

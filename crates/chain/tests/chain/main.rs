@@ -13,6 +13,7 @@ mod genesis;
 mod money;
 mod receipts;
 mod registers;
+mod retirement;
 mod schedule;
 mod time;
 mod timeline;

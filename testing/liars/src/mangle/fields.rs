@@ -267,6 +267,7 @@ impl Mangle for Finality {
             }
             Self::OneRound(it) => it.mangle(dice),
             Self::TwoRounds { notarization, finalization } => one_of!(dice; notarization, finalization),
+            Self::History(it) => it.block.mangle(dice),
         }
     }
 }

@@ -1,0 +1,74 @@
+//! Whose signatures still prove a block. Keys that have left the committee may leak, so once a later epoch has begun, a block
+//! that such keys could have signed counts only if hashes tie it to that epoch. See `docs/design/epochs.md`.
+
+use std::collections::HashMap;
+use std::sync::atomic::{AtomicU32, Ordering::Relaxed};
+use std::sync::{Mutex, PoisonError};
+
+use crate::{Chain, Committee, Epoch, EpochNumber, Hash, ProofError, Slot, quorum};
+
+/// What a [`Chain`] knows of who has retired.
+#[derive(Debug, Default)]
+pub(crate) struct Retirement {
+    begun: AtomicU32,
+    /// By the ids of a past and a present committee. A verdict sorts a committee, and every receipt needs one.
+    verdicts: Mutex<HashMap<[Hash; 2], bool>>,
+}
+
+impl Committee {
+    /// Whether keys with a certificate's worth of this committee's stake may be in hostile hands, though under a fifth of the
+    /// `present` committee is. Those are all keys that have left, and as many of the others as that fifth can hold.
+    pub fn is_retired_by(&self, present: &Self) -> bool {
+        let stakes =
+            HashMap::<_, _>::from_iter(present.entries().map(|(id, it)| (it.vote_key, present.stake(id))));
+        let then_and_now = |(id, entry): (_, &crate::Entry)| {
+            (u128::from(self.stake(id)), u128::from(stakes.get(&entry.vote_key).copied().unwrap_or(0)))
+        };
+        let (gone, mut staying): (Vec<_>, Vec<_>) =
+            self.entries().map(then_and_now).partition(|it| it.1 == 0);
+        staying.sort_by(|a, b| (b.0 * a.1).cmp(&(a.0 * b.1)));
+
+        // Amounts are in hundredths of a unit. The last key is taken in part, which can only overstate the total.
+        let share = |of: &Self, percent: u64| u128::from(of.total()) * u128::from(percent);
+        let (mut budget, mut byzantine) = (share(present, quorum::SOME_HONEST), 0);
+        for (then, now) in staying {
+            let spent = budget.min(100 * now);
+            byzantine += (then * spent).div_ceil(now);
+            budget -= spent;
+        }
+        let gone: u128 = gone.iter().map(|it| 100 * it.0).sum();
+        gone + byzantine.max(share(self, quorum::SOME_HONEST)) > share(self, quorum::CERTIFICATE)
+    }
+}
+
+impl Chain {
+    /// Records that `epoch` has begun, which means that its boundary block is final. It counts once the epoch is known.
+    pub fn on_begun(&self, epoch: EpochNumber) {
+        self.retirement.begun.fetch_max(epoch, Relaxed);
+    }
+
+    /// The latest known epoch that is known to have begun.
+    pub fn begun(&self) -> &Epoch {
+        self.epoch(self.retirement.begun.load(Relaxed).into()).unwrap_or_else(|| self.latest_epoch())
+    }
+
+    /// Whether the signatures of the committee of `epoch` have ceased to prove anything.
+    pub fn is_retired(&self, epoch: &Epoch) -> bool {
+        self.is_retired_by(epoch, self.begun())
+    }
+
+    /// Whether they have once `present` has begun.
+    pub fn is_retired_by(&self, epoch: &Epoch, present: &Epoch) -> bool {
+        let ids = [epoch.committee.id(), present.committee.id()];
+        if epoch.number >= present.number || ids[0] == ids[1] {
+            return false;
+        }
+        let mut verdicts = self.retirement.verdicts.lock().unwrap_or_else(PoisonError::into_inner);
+        *verdicts.entry(ids).or_insert_with(|| epoch.committee.is_retired_by(&present.committee))
+    }
+
+    /// The rule that every block and snapshot must pass, if all that speaks for it are signatures made for `slot`.
+    pub fn check_not_retired(&self, slot: Slot) -> Result<(), ProofError> {
+        if self.is_retired(self.epoch_at(slot)) { Err(ProofError::Untied) } else { Ok(()) }
+    }
+}

@@ -1,0 +1,136 @@
+//! What a committee's signatures prove once it has been replaced, and what takes their place.
+
+use tidewater_chain::testing::{TestChain, entry};
+use tidewater_chain::*;
+
+const UPGRADE: Change = Change::Set(Parameter::Protocol(2));
+
+fn set_stakes(stakes: &[(u32, Stake)]) -> Vec<Change> {
+    stakes.iter().map(|&(member, stake)| Change::SetStake { member, stake }).collect()
+}
+
+fn admit(keys: std::ops::Range<ValidatorId>) -> Vec<Change> {
+    keys.map(|keys| Change::Admit(Member { stake: 100, entry: entry(keys) })).collect()
+}
+
+fn retires(stakes: &[Stake], changes: Vec<Change>) -> bool {
+    let test = TestChain::new(stakes);
+    let present = test.change([vec![UPGRADE], changes].concat());
+    test.chain.is_retired_by(test.chain.epoch_at(0), present)
+}
+
+#[test]
+fn a_committee_retires_once_keys_with_over_two_fifths_of_it_have_left() {
+    assert!(!retires(&[100; 5], Vec::new()));
+    assert!(!retires(&[1], set_stakes(&[(0, 2)])));
+    assert!(!retires(&[100; 5], set_stakes(&[(0, 0), (1, 0)])));
+    assert!(retires(&[101, 100, 100, 100, 99], set_stakes(&[(0, 0), (1, 0)])));
+    assert!(retires(&[100; 2], vec![Change::ReplaceKeys { member: 1, entry: entry(2) }]));
+}
+
+#[test]
+fn a_committee_retires_once_a_fifth_of_the_present_can_hold_three_fifths_of_it() {
+    assert!(retires(&[100; 5], set_stakes(&[(0, 1), (1, 1), (2, 1)])));
+    assert!(!retires(&[100; 4], admit(4..12)));
+    assert!(retires(&[100; 4], admit(4..13)));
+}
+
+#[test]
+fn small_changes_add_up_to_a_retirement() {
+    let test = TestChain::new(&[100; 6]);
+    test.change(vec![UPGRADE]);
+    let verdicts = [0, 1, 2].map(|member| {
+        test.chain.on_begun(test.change(set_stakes(&[(member, 0)])).number);
+        test.chain.is_retired(test.chain.epoch_at(0))
+    });
+    assert_eq!(verdicts, [false, false, true]);
+}
+
+/// Five blocks, and a change that commits to them and removes three of four members.
+struct Replaced {
+    test: TestChain,
+    headers: Vec<Header>,
+    tree: merkle::Tree,
+}
+
+impl Replaced {
+    fn new() -> Self {
+        let test = TestChain::new(&[100; 4]);
+        let (id, mut parent) = (test.chain.id(), Header::GENESIS);
+        let headers = Vec::from_iter((1..=5).map(|slot| {
+            parent = *Block::seal(&id, slot, &parent, 1, Body::default()).header();
+            parent
+        }));
+        let tree =
+            merkle::Tree::new(&Vec::from_iter(headers.iter().map(|it| history_leaf(&it.id(&id).hash))));
+        let changes = [vec![UPGRADE], set_stakes(&[(0, 0), (1, 0), (2, 0)])].concat();
+        let mut change = EpochChange::new(&test.chain, 0, 6, test.approve(test.propose(changes)));
+        change.history = Some(HistoryRoot { blocks: 5, root: tree.root() });
+        let header = Header { slot: 6, height: 6, slices: 1, register: change.hash(&id), ..Header::GENESIS };
+        let this = Self { test, headers, tree };
+        let block = Announcement::Reconfiguration(this.signed(header));
+        this.test.chain.extend(EpochChangeProof { change, block }).unwrap();
+        this
+    }
+
+    fn signed(&self, header: Header) -> FinalityProof {
+        let finality = self.test.finality(header.id(&self.test.chain.id()));
+        FinalityProof { header, descendants: Vec::new(), finality }
+    }
+
+    fn renewed(&self, header: Header, epoch: EpochNumber) -> FinalityProof {
+        let (block, path) = (header.id(&self.test.chain.id()), self.tree.path(header.height as usize - 1));
+        FinalityProof {
+            header,
+            descendants: Vec::new(),
+            finality: Finality::History(HistoryPath { block, epoch, path }),
+        }
+    }
+
+    fn check(&self, proof: &FinalityProof) -> Result<(), ProofError> {
+        proof.verify(&*self.test.chain).map(drop)
+    }
+}
+
+#[test]
+fn signatures_prove_a_block_until_the_epoch_that_retires_them_has_begun() {
+    let chain = Replaced::new();
+    let proof = chain.signed(chain.headers[2]);
+    assert_eq!(chain.check(&proof), Ok(()));
+    chain.test.chain.on_begun(1);
+    assert_eq!(chain.check(&proof), Err(ProofError::Untied));
+    assert!(proof.verify_signed(&*chain.test.chain).is_ok());
+}
+
+#[test]
+fn a_path_to_the_root_of_history_proves_only_the_true_block() {
+    let chain = Replaced::new();
+    chain.test.chain.on_begun(1);
+    for &header in &chain.headers {
+        assert_eq!(chain.check(&chain.renewed(header, 1)), Ok(()));
+        assert_eq!(chain.check(&chain.renewed(header, 0)), Err(ProofError::NotInHistory));
+        assert_eq!(chain.check(&chain.renewed(header, 2)), Err(ProofError::UnknownEpoch));
+        let forged = Header { slices: 2, ..header };
+        assert_eq!(chain.check(&chain.renewed(forged, 1)), Err(ProofError::NotInHistory));
+        let borrowed = FinalityProof { header: forged, ..chain.renewed(header, 1) };
+        assert_eq!(chain.check(&borrowed), Err(ProofError::BrokenChain));
+    }
+}
+
+#[test]
+fn a_path_is_no_certificate() {
+    let chain = Replaced::new();
+    let proof = chain.renewed(chain.headers[0], 1);
+    assert_eq!(proof.finality.verify(&*chain.test.chain), Err(ProofError::WrongCertificate));
+}
+
+#[test]
+fn a_change_keeps_its_root_of_history_in_bytes_and_in_json() {
+    let chain = Replaced::new();
+    let change = &chain.test.chain.latest_epoch().proof.as_ref().unwrap().change;
+    assert_eq!(&borsh::from_slice::<EpochChange>(&borsh::to_vec(change).unwrap()).unwrap(), change);
+    assert_eq!(
+        &serde_json::from_str::<EpochChange>(&serde_json::to_string(change).unwrap()).unwrap(),
+        change
+    );
+}
