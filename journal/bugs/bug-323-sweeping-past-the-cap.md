@@ -18,5 +18,8 @@ That would have taken protocol 3. It would have protected no chain until that ch
 **Honest leaders.** A model that tested that, and wrote none of it, emptied an account while the fee account was swept to it, and 40 of 100 slots were skipped. A window's first block is tried on an ancestor, where the sweep was sound. Before votes were withheld, the same race passed the cap.
 Under a cap, the fee account's transfers now wait for the window's second block, which costs them a slot. `under_a_cap_the_fee_account_pays_only_in_…` tests that.
 
-**What remains.** While validators of 0.2.0 and liars have a fifth of the stake together, such a block can pass. While they have less, a leader of 0.2.0 that includes the transfer loses the rest of its window, until the transfer expires.
-`a_sweep_that_others_certify_does_not_pass_the_cap` is expected to fail.
+**What remained.** While validators of 0.2.0 and liars had a fifth of the stake together, such a block could pass. With less, a leader of 0.2.0 that included the transfer lost the rest of its window.
+
+**Protocol 3** makes such a block invalid, in the ledger and in the checker's own replay. `a_sweep_that_others_certify_does_not_pass_the_cap_under_protocol_3` was the expected failure, and a test of the ledger meets the rule on both sides of the upgrade's boundary.
+
+The withheld vote stays for protocol 2. Without it one Byzantine leader could pass the cap on any chain that has not moved on, which 0.3.0 prevents. Every release from which a chain can now upgrade withholds that vote, so the known issue has ended there too. Protocol 1 has no cap.

@@ -281,7 +281,7 @@ impl Epochs {
 
     pub(crate) fn from_first(first: Epoch) -> Self {
         Self {
-            money: MoneySchedule::new(first.money.clone()),
+            money: MoneySchedule::new(first.rules, first.money.clone()),
             known: boxcar::vec![first],
             added_keys: Mutex::default(),
             rival: OnceLock::new(),
@@ -467,7 +467,7 @@ impl Chain {
             let id = epoch.committee.validator_with(&entry.vote_key).expect("each entry is a member's");
             added_keys.insert(entry.vote_key, (epoch.number, id));
         }
-        self.epochs.money.push(epoch.first_height, epoch.money.clone());
+        self.epochs.money.push(epoch.first_height, epoch.rules, epoch.money.clone());
         self.epochs.known.push(epoch);
         Ok(true)
     }

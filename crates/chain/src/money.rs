@@ -6,7 +6,7 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use serde::{Deserialize, Serialize};
 use tidewater_ed25519::{Signed, verify};
 
-use crate::{AccountKey, Address, Currency, Domain, Hash, Height, Signature};
+use crate::{AccountKey, Address, Currency, Domain, Hash, Height, Rules, Signature};
 
 /// No chain may set a higher cap on its accounts.
 pub const MAX_ACCOUNT_CAP: u32 = 1 << 30;
@@ -216,20 +216,29 @@ impl Money {
 
 /// A chain's rules of money, by height. Clones share it, and see each epoch that the chain learns of later.
 #[derive(Debug, Clone)]
-pub struct MoneySchedule(Arc<boxcar::Vec<(Height, Arc<Money>)>>);
+pub struct MoneySchedule(Arc<boxcar::Vec<(Height, Rules, Arc<Money>)>>);
 
 impl MoneySchedule {
-    pub(crate) fn new(first: Arc<Money>) -> Self {
-        Self(Arc::new(boxcar::vec![(0, first)]))
+    pub(crate) fn new(rules: Rules, first: Arc<Money>) -> Self {
+        Self(Arc::new(boxcar::vec![(0, rules, first)]))
     }
 
-    pub(crate) fn push(&self, from: Height, money: Arc<Money>) {
-        self.0.push((from, money));
+    pub(crate) fn push(&self, from: Height, rules: Rules, money: Arc<Money>) {
+        self.0.push((from, rules, money));
     }
 
     /// What the block at `height` obeys, as far as is known.
     pub fn at(&self, height: Height) -> &Arc<Money> {
+        &self.entry(height).2
+    }
+
+    /// The other rules that it obeys.
+    pub fn rules_at(&self, height: Height) -> &Rules {
+        &self.entry(height).1
+    }
+
+    fn entry(&self, height: Height) -> &(Height, Rules, Arc<Money>) {
         let mut latest_first = (0..self.0.count()).rev().filter_map(|place| self.0.get(place));
-        &latest_first.find(|(from, _)| *from <= height).expect("the first holds from height 0").1
+        latest_first.find(|(from, ..)| *from <= height).expect("the first holds from height 0")
     }
 }

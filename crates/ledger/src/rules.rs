@@ -66,7 +66,7 @@ impl Totals {
     }
 
     /// As [`Self::pay`], for a transfer that is in no block yet. The fee account may open again beyond the cap, so to empty it
-    /// makes no room for another. A block that takes that room is valid, but [gets no vote](crate::Ledger::is_admissible).
+    /// makes no room for another. A block that takes that room is invalid, or under protocol 2 [gets no vote](crate::Ledger::is_admissible).
     #[inline]
     pub fn admit(
         &mut self,

@@ -163,10 +163,10 @@ fn a_sender_must_cover_the_fees_of_all_that_it_has_pending() {
 }
 
 /// A ledger with the cap's accounts, less `room`, and the fee account; and a transfer of all that holds to a new address.
-fn sweep(room: u32) -> (Ledger, Draft, TransferId, Payment) {
+fn sweep(protocol: u16, room: u32) -> (Ledger, Draft, TransferId, Payment) {
     let test = TestChain::new(&[1]);
     let (mut genesis, fees) = (test.chain.genesis().clone(), 5000);
-    genesis.protocol = 2;
+    genesis.protocol = protocol;
     let cap = test.allocations.len() as u32 + room;
     genesis.settings = vec![Parameter::FeeAccount(account_key(fees).address()), Parameter::MaxAccounts(cap)];
     let chain = Chain::reopen(genesis).unwrap();
@@ -181,7 +181,7 @@ fn sweep(room: u32) -> (Ledger, Draft, TransferId, Payment) {
 #[test]
 fn admission_and_leaders_do_not_let_the_fee_account_pass_its_place_beyond_the_cap_on() {
     for (room, expected) in [(0, Err(Rejection::TooManyAccounts)), (1, Ok(()))] {
-        let (ledger, mut draft, id, payment) = sweep(room);
+        let (ledger, mut draft, id, payment) = sweep(2, room);
         assert_eq!(ledger.check_funds(&payment, (0, 0)), expected);
         assert_eq!(ledger.apply(&mut draft.clone().into_trial(), &id, &payment), expected);
         assert_eq!(
@@ -190,4 +190,38 @@ fn admission_and_leaders_do_not_let_the_fee_account_pass_its_place_beyond_the_ca
             "a block of protocol 2 is no longer valid"
         );
     }
+}
+
+#[test]
+fn a_block_of_protocol_3_that_sweeps_the_fee_account_past_the_cap_is_invalid() {
+    for (room, expected) in [(0, Err(Rejection::TooManyAccounts)), (1, Ok(()))] {
+        let (ledger, mut draft, id, payment) = sweep(3, room);
+        assert_eq!(ledger.apply(&mut draft, &id, &payment), expected);
+    }
+}
+
+#[test]
+fn a_sweep_past_the_cap_is_valid_up_to_the_boundary_of_an_upgrade_and_invalid_after_it() {
+    let mut test = TestChain::new(&[1]);
+    let (mut genesis, fees) = (test.chain.genesis().clone(), 5000);
+    let cap = Parameter::MaxAccounts(test.allocations.len() as u32);
+    (genesis.protocol, genesis.parameters.replay_window) = (2, 4);
+    genesis.settings = vec![Parameter::FeeAccount(account_key(fees).address()), cap];
+    test.chain = Chain::reopen(genesis).unwrap().into();
+    let first_height = test.change(vec![tidewater_chain::Change::Set(Parameter::Protocol(3))]).first_height;
+    let (id, mut ledger) =
+        (test.chain.id(), Ledger::genesis(&test.chain, test.allocations.clone(), 0).unwrap());
+    for height in 1..=first_height {
+        let block =
+            |transfers| Block::seal(&id, height, ledger.tip(), 1, (&Batch::new(&id, transfers)).into());
+        let sweep =
+            [(0, fees), (fees, fees + height)].map(|(from, to)| test.transfer(from, to, 100, 0, height));
+        if height == first_height {
+            assert_eq!(ledger.finalize(&block(sweep.into())), Err(Rejection::TooManyAccounts));
+        } else {
+            let transfers = if height + 1 == first_height { sweep.into() } else { Vec::new() };
+            ledger.finalize(&block(transfers)).unwrap();
+        }
+    }
+    assert_eq!(ledger.account_count(), test.allocations.len() + 1);
 }

@@ -8,11 +8,11 @@ use tidewater_ledger::Ledger;
 use tidewater_validator::{Command, Event, Machine, Message, SealedHeader, Setup, Time, Tuning, Validator};
 
 /// A chain with `room` for so many more accounts, whose first leader is validator 1, with little stake.
-fn chain_with(room: u32) -> TestChain {
+fn chain_with(protocol: u16, room: u32) -> TestChain {
     let mut chains = (5..).map(|stake| {
         let mut test = TestChain::new(&[stake * 5, stake]);
         let (mut genesis, cap) = (test.chain.genesis().clone(), test.allocations.len() as u32 + room);
-        genesis.protocol = 2;
+        genesis.protocol = protocol;
         genesis.settings =
             vec![Parameter::FeeAccount(account_key(5000).address()), Parameter::MaxAccounts(cap)];
         test.chain = Chain::reopen(genesis).unwrap().into();
@@ -21,9 +21,9 @@ fn chain_with(room: u32) -> TestChain {
     chains.find(|it| it.chain.leader(1) == 1).unwrap()
 }
 
-/// Whether validator 0 votes for that leader's block, and how many accounts the block opens once it is final.
-fn sweep(room: u32) -> (bool, usize) {
-    let test = chain_with(room);
+/// Whether validator 0 votes for that leader's block, and how many accounts the block opens once it is certified, if it is followed.
+fn sweep(protocol: u16, room: u32) -> (bool, Option<usize>) {
+    let test = chain_with(protocol, room);
     let (chain, sweep) =
         (&test.chain, [(0, 5000), (5000, 5001)].map(|(from, to)| test.transfer(from, to, 100, 0, 9)));
     let body = (&Batch::new(&chain.id(), sweep.into())).into();
@@ -67,20 +67,18 @@ fn sweep(room: u32) -> (bool, usize) {
     let has_voted =
         tell(Message::Seal(Box::new(SealedHeader::new(block.id(), *block.header(), &test.signer(1)))));
     tell(Message::Certificate(Box::new(test.certificate(Claim::FastFinal(block.id()), &[0, 1]))));
-    assert_eq!(validator.ledger().tip(), block.header());
-    (has_voted, validator.ledger().account_count() - test.allocations.len())
+    let opened = validator.ledger().account_count() - test.allocations.len();
+    (has_voted, (validator.ledger().tip() == block.header()).then_some(opened))
 }
 
 #[test]
-fn a_block_that_sweeps_the_fee_account_past_the_cap_gets_no_vote_but_is_followed_if_final() {
-    assert!(sweep(1).0);
-    assert!(!sweep(0).0, "a Byzantine leader can pass the cap");
+fn a_block_of_protocol_2_that_sweeps_the_fee_account_past_the_cap_gets_no_vote_but_is_followed_if_final() {
+    assert_eq!(sweep(2, 1), (true, Some(1)));
+    assert_eq!(sweep(2, 0), (false, Some(1)));
 }
 
-/// Validators of 0.2.0 vote for it.
 #[test]
-#[should_panic(expected = "the cap is passed by 1")]
-fn a_sweep_that_others_certify_does_not_pass_the_cap() {
-    let (_, opened) = sweep(0);
-    assert!(opened == 0, "the cap is passed by {opened}");
+fn a_sweep_that_others_certify_does_not_pass_the_cap_under_protocol_3() {
+    assert_eq!(sweep(3, 1), (true, Some(1)));
+    assert_eq!(sweep(3, 0), (false, None));
 }

@@ -61,6 +61,7 @@ impl Ledger {
     ) -> Result<(), &'static str> {
         let (amount, accounts) = (transfer.amount(), self.balances.len());
         let parties @ [sender, receiver] = [transfer.sender(), transfer.receiver()];
+        let was_empty = self.balance(&receiver) == 0;
         if rules.issuer == Some(sender) {
             let supply = self.supply.checked_add(amount).filter(|supply| Some(*supply) <= rules.max_supply);
             self.supply = supply.ok_or("mints more than the supply may be")?;
@@ -86,6 +87,10 @@ impl Ledger {
         }
         let is_over =
             rules.max_accounts.is_some_and(|most| self.balances.len() > accounts.max(most as usize));
+        let is_swept_past_cap = rules.fee_account == Some(sender)
+            && was_empty
+            && self.balance(&receiver) > 0
+            && rules.max_accounts.is_some_and(|most| self.balances.len() > most as usize);
         match transfer.expires().checked_sub(height) {
             None => Err("had expired"),
             Some(left) if left >= self.replay_window => Err("was not yet valid"),
@@ -96,6 +101,7 @@ impl Ledger {
             }
             _ if sender == receiver && rules.issuer == Some(sender) => Err("is from the issuer to itself"),
             _ if is_over && rules.fee_account != Some(receiver) => Err("opens one account too many"),
+            _ if is_swept_past_cap && rules.protocol >= 3 => Err("sweeps the fee account past the cap"),
             _ => Ok(()),
         }
     }
@@ -166,4 +172,18 @@ fn the_issuer_mints_and_burns_within_the_limits() {
     assert_eq!(supply(&[(2, 3, 1), (2, 4, 1)]), Err("opens one account too many"));
     assert_eq!(supply(&[(2, former, 1)]), Err("names a former issuer"));
     assert_eq!(supply(&[(issuer, issuer, 1)]), Err("is from the issuer to itself"));
+}
+
+#[test]
+fn from_protocol_3_the_fee_account_cannot_pass_on_its_place_beyond_the_cap() {
+    let sweep = |protocol, most, receiver: u8| {
+        let (fee_account, max_accounts) = (Some([3; 32]), Some(most));
+        let rules = Parameters { protocol, fee_account, max_accounts, ..Parameters::default() };
+        let balances = HashMap::from_iter([([2; 32], 50), ([3; 32], 1)]);
+        let bytes = [&[3; 32][..], &[receiver; 32], &1u64.to_le_bytes(), &[0; 88]].concat();
+        let mut ledger = Ledger { balances, supply: 51, fees: 0, replay_window: 4 };
+        ledger.apply(&Transfer(bytes.try_into().unwrap()), 0, &rules)
+    };
+    assert_eq!(sweep(3, 1, 4), Err("sweeps the fee account past the cap"));
+    assert_eq!([sweep(2, 1, 4), sweep(3, 2, 4), sweep(3, 1, 2)], [Ok(()); 3]);
 }

@@ -152,7 +152,7 @@ impl Ledger {
         }
         let balance = |party: &Party| draft.changes.balance(party).unwrap_or(party.opening);
         let before = [balance(sender), balance(receiver)];
-        let [left, received] = match draft.is_trial {
+        let [left, received] = match draft.is_strict {
             true => draft.changes.totals.admit(&draft.changes.money, payment, before)?,
             false => draft.changes.totals.pay(&draft.changes.money, payment, before)?,
         };
