@@ -51,7 +51,7 @@ impl Chain {
 
     /// The same chain, as one who knows only its genesis has it.
     pub fn at_genesis(&self) -> Self {
-        let epochs = Epochs::from_first(self.epoch_at(0).clone());
+        let epochs = self.epochs.at_genesis();
         Self {
             genesis: self.genesis.clone(),
             id: self.id,

@@ -9,9 +9,9 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use serde::{Deserialize, Serialize};
 
 use crate::{
-    ApprovedProposal, BlockId, BlockKind, Chain, Committee, Domain, Finality, FinalityProof, Genesis, Hash,
-    Header, Height, HistoryRoot, Money, MoneySchedule, ProofError, ProposalError, Rules, SLOTS_PER_EPOCH,
-    Slot, ValidatorId, Verifier, VoteKey, epoch_of,
+    ApprovedProposal, BlockId, BlockKind, Chain, Committee, Domain, Finality, FinalityProof, Genesis,
+    GenesisError, Hash, Header, Height, HistoryRoot, Money, MoneySchedule, ProofError, ProposalError, Rules,
+    SLOTS_PER_EPOCH, Slot, ValidatorId, Verifier, VoteKey, epoch_of,
 };
 
 /// Counts a chain's epochs, from 0.
@@ -261,6 +261,7 @@ pub(crate) struct Epochs {
     added_keys: Mutex<AddedKeys>,
     rival: OnceLock<EpochChangeProof>,
     outlives_rivals: AtomicBool,
+    executes_blocks: AtomicBool,
 }
 
 type AddedKeys = HashMap<VoteKey, (EpochNumber, ValidatorId)>;
@@ -279,13 +280,20 @@ impl Epochs {
         })
     }
 
-    pub(crate) fn from_first(first: Epoch) -> Self {
+    /// Only the first of them.
+    pub(crate) fn at_genesis(&self) -> Self {
+        let executes_blocks = self.executes_blocks.load(Relaxed).into();
+        Self { executes_blocks, ..Self::from_first(self.known[0].clone()) }
+    }
+
+    fn from_first(first: Epoch) -> Self {
         Self {
             money: MoneySchedule::new(first.rules, first.money.clone()),
             known: boxcar::vec![first],
             added_keys: Mutex::default(),
             rival: OnceLock::new(),
             outlives_rivals: false.into(),
+            executes_blocks: false.into(),
         }
     }
 
@@ -456,6 +464,9 @@ impl Chain {
     /// Adds an epoch that [`Self::check_change`] of this chain has made. Says whether it is new.
     pub fn add_epoch(&self, epoch: Epoch) -> Result<bool, EpochError> {
         let mut added_keys = self.epochs.added_keys();
+        if self.executes_blocks() {
+            epoch.rules.require_known()?;
+        }
         let proposal = epoch.proof.as_ref().map(|proof| &proof.change.approved.proposal);
         match self.epoch(epoch.number.into()) {
             Some(known) if known.hash == epoch.hash => return Ok(false),
@@ -477,6 +488,21 @@ impl Chain {
         if self.is_boundary(header) {
             self.timeline().end_epoch(header.slot);
         }
+    }
+}
+
+/// Later protocols. A reader follows them for as long as it knows their [version of proofs](crate::Parameter::Proofs).
+impl Chain {
+    /// Refuses any protocol that this build lacks, from now on, and fails if an epoch has one already. That is for whoever executes blocks.
+    pub fn require_known_protocols(&self) -> Result<(), GenesisError> {
+        let _writers = self.epochs.added_keys();
+        self.epochs.executes_blocks.store(true, Relaxed);
+        let rules = self.latest_epoch().rules;
+        rules.is_known().then_some(()).ok_or(GenesisError::Protocol(rules.protocol))
+    }
+
+    pub(crate) fn executes_blocks(&self) -> bool {
+        self.epochs.executes_blocks.load(Relaxed)
     }
 }
 

@@ -11,8 +11,8 @@ use sha2::{Digest, Sha256};
 use crate::keys::{POSSESSION_SUITE, parse_point};
 use crate::{
     Address, DEFAULT_BLOCK_LIMIT, Domain, Hash, Height, LATEST_TIME_MS, LinkKey, MAX_BLOCK_LIMIT,
-    MAX_VALIDATORS, MIN_BLOCK_LIMIT, Money, MoneyError, PROTOCOL, PROTOCOLS, Parameter, Rules, SliceKey,
-    Stake, UnixMs, ValidatorKeys, VoteKey, VoteSignature,
+    MAX_VALIDATORS, MIN_BLOCK_LIMIT, Money, MoneyError, PROTOCOL, PROTOCOLS, Parameter, ProposalError, Rules,
+    SliceKey, Stake, UnixMs, ValidatorKeys, VoteKey, VoteSignature,
 };
 
 /// No genesis may let more accounts than this hold money at once.
@@ -223,9 +223,12 @@ pub enum GenesisError {
     Syntax(#[from] serde_json::Error),
     /// Of another version.
     #[error(
-        "this genesis is of protocol version {0}, and this program knows only versions 1 to {PROTOCOL}; get one that is made for this chain"
+        "this chain is of protocol version {0}, and this program knows only versions 1 to {PROTOCOL}; upgrade it, or get one that is made for this chain"
     )]
     Protocol(u16),
+    /// It sets what its protocol does not have.
+    #[error(transparent)]
+    Settings(ProposalError),
     /// Too few or too many validators.
     #[error("a genesis must list from 1 to {MAX_VALIDATORS} validators, and this one lists {0}")]
     Size(usize),
@@ -277,9 +280,20 @@ impl Genesis {
             #[serde(default = "first_protocol")]
             protocol: u16,
         }
-        match serde_json::from_slice(json)? {
-            Versioned { protocol } if PROTOCOLS.contains(&protocol) => Ok(serde_json::from_slice(json)?),
-            Versioned { protocol } => Err(GenesisError::Protocol(protocol)),
+        let Versioned { protocol } = serde_json::from_slice(json)?;
+        let genesis: Self =
+            serde_json::from_slice(json).map_err(|error| match PROTOCOLS.contains(&protocol) {
+                true => GenesisError::Syntax(error),
+                false => GenesisError::Protocol(protocol),
+            })?;
+        genesis.check_version().map(|()| genesis)
+    }
+
+    fn check_version(&self) -> Result<(), GenesisError> {
+        match Rules::of_genesis(self).check_readable(true, &self.settings) {
+            Ok(()) if self.protocol > 0 => Ok(()),
+            Err(error @ ProposalError::UnknownParameter) => Err(GenesisError::Settings(error)),
+            _ => Err(GenesisError::Protocol(self.protocol)),
         }
     }
 
@@ -299,9 +313,7 @@ impl Genesis {
     }
 
     pub(crate) fn check_shape(&self) -> Result<(), GenesisError> {
-        if !PROTOCOLS.contains(&self.protocol) {
-            return Err(GenesisError::Protocol(self.protocol));
-        }
+        self.check_version()?;
         if !(1..=MAX_VALIDATORS).contains(&self.validators.len()) {
             return Err(GenesisError::Size(self.validators.len()));
         }

@@ -1,19 +1,21 @@
 //! The rules of money that a genesis or a proposal sets: the fee, the issuer, and the bounds on accounts.
 
+use std::collections::HashSet;
+use std::mem::{Discriminant, discriminant};
 use std::sync::Arc;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use serde::{Deserialize, Serialize};
 use tidewater_ed25519::{Signed, verify};
 
-use crate::{AccountKey, Address, Currency, Domain, Hash, Height, Rules, Signature};
+use crate::{AccountKey, Address, Currency, Domain, Hash, Height, PROTOCOL, Rules, Signature};
 
 /// No chain may set a higher cap on its accounts.
 pub const MAX_ACCOUNT_CAP: u32 = 1 << 30;
 
 /// A parameter that a proposal can set. A genesis can set those from `fee` on, but for `least_balance`, which it has already.
-/// Later protocols add to the end of this list.
-#[derive(Debug, Clone, Copy, PartialEq, Eq, BorshSerialize, BorshDeserialize, Serialize, Deserialize)]
+/// A later protocol adds [extensions](Self::Extension), or else raises the [version of proofs](Self::Proofs).
+#[derive(Debug, Clone, PartialEq, Eq, BorshSerialize, BorshDeserialize, Serialize, Deserialize)]
 #[serde(rename_all = "snake_case")]
 #[cfg_attr(feature = "openapi", derive(utoipa::ToSchema))]
 pub enum Parameter {
@@ -41,6 +43,28 @@ pub enum Parameter {
     MaxAccounts(u32),
     /// What a unit is, for display. It is set once.
     Currency(Currency),
+    /// The version of proofs: the oldest protocol that a reader must know. Without this, it is the protocol that is set.
+    Proofs(u16),
+    /// A parameter of a later protocol, which a reader hashes and skips.
+    Extension(Extension),
+}
+
+impl Parameter {
+    /// Which it is. No two that are set together may be the same.
+    pub(crate) fn subject(&self) -> (Discriminant<Self>, &str) {
+        (discriminant(self), if let Self::Extension(it) = self { &it.name } else { "" })
+    }
+}
+
+/// A parameter that only validators and followers need to understand.
+#[derive(Debug, Clone, PartialEq, Eq, BorshSerialize, BorshDeserialize, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+#[cfg_attr(feature = "openapi", derive(utoipa::ToSchema))]
+pub struct Extension {
+    /// Which it is.
+    pub name: String,
+    /// What it is set to.
+    pub value: String,
 }
 
 /// An account that is to become the issuer.
@@ -115,10 +139,9 @@ impl Money {
             protocol > 1 || settings.is_empty(),
             "a fee, an issuer, a cap on accounts and a currency need protocol 2",
         )?;
-        for (place, setting) in settings.iter().enumerate() {
-            let is_repeated = settings[..place]
-                .iter()
-                .any(|it| std::mem::discriminant(it) == std::mem::discriminant(setting));
+        let mut subjects = HashSet::new();
+        for setting in settings {
+            let is_repeated = !subjects.insert(setting.subject());
             let is_elsewhere = matches!(
                 setting,
                 Parameter::Protocol(_) | Parameter::BlockTransfers(_) | Parameter::LeastBalance(_)
@@ -129,7 +152,8 @@ impl Money {
                 "the issuer of a genesis takes no consent",
             )?;
         }
-        Self { least_balance, ..Self::default() }.with(settings)
+        let (blank, is_known) = (Self { least_balance, ..Self::default() }, protocol <= PROTOCOL);
+        if is_known { blank.judged_with(settings) } else { blank.with(settings) }
     }
 
     /// The rules after a proposal that follows the epoch with the hash `previous`.
@@ -145,32 +169,26 @@ impl Money {
             !settings.iter().any(lacks_consent),
             "the issuer has not consented in this epoch; ask it to run `tidewater consent`",
         )?;
-        self.with(settings)
+        self.judged_with(settings)
     }
 
-    fn with(&self, settings: &[Parameter]) -> Result<Self, MoneyError> {
+    /// Applies `settings` with no question of whether they are allowed, which under a later protocol only its validators know.
+    /// A reader relies on the currency alone.
+    pub(crate) fn with(&self, settings: &[Parameter]) -> Result<Self, MoneyError> {
         let mut next = self.clone();
-        for &setting in settings {
-            match setting {
-                Parameter::Protocol(_) | Parameter::BlockTransfers(_) => {}
+        for setting in settings {
+            match *setting {
+                Parameter::Protocol(_)
+                | Parameter::BlockTransfers(_)
+                | Parameter::Proofs(_)
+                | Parameter::Extension(_) => {}
                 Parameter::Fee(fee) => next.fee = fee,
                 Parameter::FeeAccount(address) => next.fee_account = Some(address),
-                Parameter::MaxFee(most) => {
-                    require(next.max_fee.replace(most).is_none(), "max_fee is set already, and for good")?
-                }
+                Parameter::MaxFee(most) => next.max_fee = Some(most),
                 Parameter::Issuer(issuer) => next.former_issuers.extend(next.issuer.replace(issuer.address)),
                 Parameter::MaxSupply(most) => next.max_supply = Some(most),
-                Parameter::LeastBalance(least) => {
-                    require(
-                        (1..=self.least_balance).contains(&least),
-                        "least_balance must be at least 1, and cannot rise",
-                    )?;
-                    next.least_balance = least;
-                }
-                Parameter::MaxAccounts(most) => {
-                    require((1..=MAX_ACCOUNT_CAP).contains(&most), "max_accounts must be from 1 to 2^30")?;
-                    next.max_accounts = Some(most);
-                }
+                Parameter::LeastBalance(least) => next.least_balance = least,
+                Parameter::MaxAccounts(most) => next.max_accounts = Some(most),
                 Parameter::Currency(currency) => {
                     require(currency.is_valid(), Currency::RULE)?;
                     require(
@@ -180,6 +198,26 @@ impl Money {
                 }
             }
         }
+        Ok(next)
+    }
+
+    fn judged_with(&self, settings: &[Parameter]) -> Result<Self, MoneyError> {
+        for setting in settings {
+            match *setting {
+                Parameter::MaxFee(_) => {
+                    require(self.max_fee.is_none(), "max_fee is set already, and for good")?
+                }
+                Parameter::LeastBalance(least) => require(
+                    (1..=self.least_balance).contains(&least),
+                    "least_balance must be at least 1, and cannot rise",
+                )?,
+                Parameter::MaxAccounts(most) => {
+                    require((1..=MAX_ACCOUNT_CAP).contains(&most), "max_accounts must be from 1 to 2^30")?
+                }
+                _ => {}
+            }
+        }
+        let next = self.with(settings)?;
         let lowers = settings.iter().any(|it| matches!(it, Parameter::LeastBalance(_)));
         require(
             next.max_accounts.is_some() || !(lowers || next.issuer.is_some()),

@@ -103,6 +103,9 @@ pub enum ProposalError {
         "the proposal sets protocol version {0}, and this program knows only those up to {PROTOCOL}; upgrade it"
     )]
     NewProtocol(u16),
+    /// It sets what the protocol does not have.
+    #[error("no protocol up to {PROTOCOL} has the parameter `proofs`, or any `extension`")]
+    UnknownParameter,
     /// The block limit would be out of range.
     #[error("block_transfers must be from {MIN_BLOCK_LIMIT} to {MAX_BLOCK_LIMIT}, and is {0}")]
     BlockLimit(u32),
@@ -162,15 +165,16 @@ impl Proposal {
 
     /// The parameters that it sets.
     pub fn settings(&self) -> impl Iterator<Item = Parameter> {
-        self.changes
-            .iter()
-            .filter_map(|change| if let Change::Set(parameter) = change { Some(*parameter) } else { None })
+        self.changes.iter().filter_map(|change| {
+            if let Change::Set(parameter) = change { Some(parameter.clone()) } else { None }
+        })
     }
 
     /// Checks that it could end the latest epoch of `chain`, with every proof of possession. Call this before approving: voters
-    /// rely on those who approve for the proofs.
+    /// rely on those who approve for the proofs. Nobody is to approve what its build cannot judge, so it refuses a later protocol.
     pub fn preview(&self, chain: &Chain) -> Result<Preview, ProposalError> {
         let preview = self.apply(chain, chain.latest_epoch())?;
+        preview.rules.require_known()?;
         match self.entries().find(|entry| !entry.is_signed()) {
             Some(entry) => Err(ProposalError::Possession(entry.name.clone())),
             None => Ok(preview),
@@ -190,8 +194,13 @@ impl Proposal {
         self.check_conflicts(&epoch.committee)?;
         self.check_keys(chain, epoch)?;
         let coming = self.committee_after(chain.id(), &epoch.committee)?;
-        let rules = self.rules_after(epoch.rules)?;
-        let money = epoch.money.after(&chain.id(), &self.previous, &Vec::from_iter(self.settings()))?;
+        let settings = Vec::from_iter(self.settings());
+        let rules = epoch.rules.after(&settings)?;
+        let money = match rules.is_known() {
+            true => epoch.money.after(&chain.id(), &self.previous, &settings)?,
+            false if chain.executes_blocks() => return Err(ProposalError::NewProtocol(rules.protocol)),
+            false => epoch.money.with(&settings)?,
+        };
         Ok(Preview { present: epoch.committee.clone(), coming, rules, money })
     }
 
@@ -209,7 +218,7 @@ impl Proposal {
                 Change::SetStake { member, stake } => {
                     restaked.insert(member) && (stake > 0 || rekeyed.insert(member))
                 }
-                Change::Set(parameter) => set.insert(std::mem::discriminant(&parameter)),
+                Change::Set(ref parameter) => set.insert(parameter.subject()),
             };
             is_first.then_some(()).ok_or(ProposalError::Conflict)?;
         }
@@ -256,26 +265,6 @@ impl Proposal {
         let gone = Vec::from_iter(present.ids().filter(|&id| !coming.contains(id)));
         coming.unused.freed.extend(gone);
         Ok(coming)
-    }
-
-    fn rules_after(&self, present: Rules) -> Result<Rules, ProposalError> {
-        let mut coming = present;
-        for change in &self.changes {
-            match *change {
-                Change::Set(Parameter::Protocol(version)) => coming.protocol = version,
-                Change::Set(Parameter::BlockTransfers(limit)) => coming.block_transfers = limit,
-                _ => {}
-            }
-        }
-        if coming.protocol > PROTOCOL {
-            Err(ProposalError::NewProtocol(coming.protocol))
-        } else if coming.protocol < present.protocol || coming.predates_epochs() {
-            Err(ProposalError::OldProtocol)
-        } else if !(MIN_BLOCK_LIMIT..=MAX_BLOCK_LIMIT).contains(&(coming.block_transfers as usize)) {
-            Err(ProposalError::BlockLimit(coming.block_transfers))
-        } else {
-            Ok(coming)
-        }
     }
 }
 

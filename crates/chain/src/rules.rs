@@ -3,7 +3,10 @@
 use std::ops::RangeInclusive;
 use std::time::Duration;
 
-use crate::{DEFAULT_BLOCK_LIMIT, Genesis, Height, Parameters, TimeRule, UnixMs};
+use crate::{
+    DEFAULT_BLOCK_LIMIT, Genesis, Height, MAX_BLOCK_LIMIT, MIN_BLOCK_LIMIT, Parameter, Parameters,
+    ProposalError, TimeRule, UnixMs,
+};
 
 /// The version of the chain's rules and formats that a new chain gets. Links have versions of their own.
 pub const PROTOCOL: u16 = 3;
@@ -28,6 +31,55 @@ impl Rules {
     pub(crate) fn of_genesis(genesis: &Genesis) -> Self {
         let Parameters { block_transfers, slot_ms, start_ms, .. } = genesis.parameters;
         Self { protocol: genesis.protocol, block_transfers, slot_ms, start_ms }
+    }
+
+    /// The rules after a proposal with these `settings`, if a reader of this build can follow them.
+    pub(crate) fn after(&self, settings: &[Parameter]) -> Result<Self, ProposalError> {
+        let mut next = *self;
+        for setting in settings {
+            match *setting {
+                Parameter::Protocol(version) => next.protocol = version,
+                Parameter::BlockTransfers(limit) => next.block_transfers = limit,
+                _ => {}
+            }
+        }
+        next.check_readable(next.protocol > self.protocol, settings)?;
+        if next.protocol < self.protocol || next.predates_epochs() {
+            Err(ProposalError::OldProtocol)
+        } else if !(MIN_BLOCK_LIMIT..=MAX_BLOCK_LIMIT).contains(&next.block_limit()) {
+            Err(ProposalError::BlockLimit(next.block_transfers))
+        } else {
+            Ok(next)
+        }
+    }
+
+    /// Checks that this build knows the version of proofs, and that only a later protocol has `settings` that it would skip.
+    /// A protocol that `is_raised` is its own version of proofs, unless they name another.
+    pub(crate) fn check_readable(
+        &self,
+        is_raised: bool,
+        settings: &[Parameter],
+    ) -> Result<(), ProposalError> {
+        let named =
+            settings.iter().find_map(|it| if let Parameter::Proofs(it) = *it { Some(it) } else { None });
+        if self.is_known()
+            && settings.iter().any(|it| matches!(it, Parameter::Proofs(_) | Parameter::Extension(_)))
+        {
+            Err(ProposalError::UnknownParameter)
+        } else if named.or(is_raised.then_some(self.protocol)).is_some_and(|proofs| proofs > PROTOCOL) {
+            Err(ProposalError::NewProtocol(self.protocol))
+        } else {
+            Ok(())
+        }
+    }
+
+    /// Whether this build can execute their blocks. Otherwise it can only check proofs of them.
+    pub fn is_known(&self) -> bool {
+        self.protocol <= PROTOCOL
+    }
+
+    pub(crate) fn require_known(&self) -> Result<(), ProposalError> {
+        self.is_known().then_some(()).ok_or(ProposalError::NewProtocol(self.protocol))
     }
 
     /// The time from one block to the next: Δ_block.

@@ -75,6 +75,7 @@ impl Follower {
         let is_repeated = (1..sources.len()).any(|place| sources[..place].contains(&sources[place]));
         ensure!(!sources.is_empty(), "there is nobody to follow; name the APIs of several validators");
         ensure!(!is_repeated, "a source is named twice; name each once");
+        chain.require_known_protocols()?;
         let least = 2 * chain.replay_window();
         ensure!(
             retain_blocks.is_none_or(|blocks| blocks >= least),

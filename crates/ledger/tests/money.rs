@@ -225,3 +225,12 @@ fn a_sweep_past_the_cap_is_valid_up_to_the_boundary_of_an_upgrade_and_invalid_af
     }
     assert_eq!(ledger.account_count(), test.allocations.len() + 1);
 }
+
+#[test]
+fn no_ledger_opens_on_a_protocol_that_only_a_reader_can_follow() {
+    let test = TestChain::new(&[1]);
+    let mut genesis = test.chain.genesis().clone();
+    (genesis.protocol, genesis.settings) = (u16::MAX, vec![Parameter::Proofs(3)]);
+    let opened = Ledger::genesis(&Chain::reopen(genesis).unwrap(), test.allocations.clone(), 0);
+    assert_eq!(opened.err(), Some(tidewater_ledger::OpeningError::NewProtocol));
+}

@@ -92,9 +92,8 @@ fn check_moved(chain: &Chain, config: &Config) -> Result<()> {
 /// A data folder exists only for a genesis that has passed, so a restart skips a millisecond a validator.
 fn open_chain(json: &[u8], config: &Config) -> Result<Chain> {
     let genesis = Genesis::from_json(json).map_err(|it| anyhow!(secrets::without_keys(&it.to_string())))?;
-    if tidewater_store::chain_id(&config.data_dir) == Some(genesis.chain_id()) {
-        Ok(Chain::reopen(genesis)?)
-    } else {
-        Ok(Chain::new(genesis)?)
-    }
+    let is_checked = tidewater_store::chain_id(&config.data_dir) == Some(genesis.chain_id());
+    let chain = if is_checked { Chain::reopen(genesis) } else { Chain::new(genesis) }?;
+    chain.require_known_protocols()?;
+    Ok(chain)
 }

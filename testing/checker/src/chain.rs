@@ -124,6 +124,13 @@ impl Chain {
             findings
                 .violate(Rule::OneChain, format!("the block at height {height} does not follow {parent}"));
         }
+        if parameters.protocol > crate::format::PROTOCOL {
+            let why = format!(
+                "height {height} is of protocol {}, which this checker cannot replay",
+                parameters.protocol
+            );
+            findings.violate(Rule::MoneyAddsUp, why);
+        }
         if transfers.len() > parameters.block_transfers as usize {
             findings
                 .violate(Rule::MoneyAddsUp, format!("height {height} holds {} transfers", transfers.len()));

@@ -24,23 +24,23 @@ fn dollars() -> tidewater_chain::Currency {
 
 /// The first case sets everything.
 pub(crate) fn genesis_cases() -> Vec<(&'static str, Vec<Parameter>, bool)> {
-    let (bank, till, nobody) = (issuer(address(20)), FeeAccount(address(21)), Address([0; 32]));
-    let (supply, cap) = (MaxSupply(u64::MAX), MaxAccounts(16));
+    let (bank, till, nobody) = (|| issuer(address(20)), || FeeAccount(address(21)), Address([0; 32]));
+    let (supply, cap) = (|| MaxSupply(u64::MAX), || MaxAccounts(16));
     vec![
-        ("everything", vec![Fee(2), till, MaxFee(10), bank, supply, cap, Currency(dollars())], true),
+        ("everything", vec![Fee(2), till(), MaxFee(10), bank(), supply(), cap(), Currency(dollars())], true),
         ("a promise of no fee", vec![MaxFee(0)], true),
-        ("a fee with no most fee", vec![Fee(1), till], false),
-        ("a fee above the most", vec![Fee(3), till, MaxFee(2)], false),
+        ("a fee with no most fee", vec![Fee(1), till()], false),
+        ("a fee above the most", vec![Fee(3), till(), MaxFee(2)], false),
         ("a fee with no account", vec![Fee(1), MaxFee(2)], false),
         ("a fee account of small order", vec![FeeAccount(nobody)], false),
-        ("an issuer of small order", vec![issuer(nobody), supply, cap], false),
-        ("an issuer with no most supply", vec![bank, cap], false),
-        ("an issuer with no cap on accounts", vec![bank, supply], false),
-        ("an issuer that gets the fees", vec![FeeAccount(address(20)), bank, supply, cap], false),
+        ("an issuer of small order", vec![issuer(nobody), supply(), cap()], false),
+        ("an issuer with no most supply", vec![bank(), cap()], false),
+        ("an issuer with no cap on accounts", vec![bank(), supply()], false),
+        ("an issuer that gets the fees", vec![FeeAccount(address(20)), bank(), supply(), cap()], false),
         ("a cap below the opening accounts", vec![MaxAccounts(15)], false),
         ("too high a cap", vec![MaxAccounts((1 << 30) + 1)], false),
-        ("one setting twice", vec![cap, cap], false),
-        ("a second least balance", vec![cap, LeastBalance(1)], false),
+        ("one setting twice", vec![cap(), cap()], false),
+        ("a second least balance", vec![cap(), LeastBalance(1)], false),
     ]
 }
 
@@ -50,7 +50,7 @@ pub(crate) fn proposal_cases() -> Vec<(&'static str, Proposal, bool)> {
     let of = |settings: &[Parameter]| Proposal {
         previous: id,
         expires: 9,
-        changes: settings.iter().copied().map(Change::Set).collect(),
+        changes: settings.iter().cloned().map(Change::Set).collect(),
     };
     let consent = |account, previous| {
         Issuer(tidewater_chain::Issuer::consenting(&id, &previous, &account_key(account)))

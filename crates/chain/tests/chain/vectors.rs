@@ -9,8 +9,8 @@ use tidewater_chain::*;
 
 use crate::fixture::*;
 use crate::{
-    addresses, attacks, balances, certificates, encodings, epochs, evidence, genesis, money, receipts,
-    registers, time,
+    addresses, attacks, balances, certificates, encodings, epochs, evidence, genesis, later_protocols, money,
+    receipts, registers, time,
 };
 
 const PATH: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/../../docs/vectors.json");
@@ -249,6 +249,17 @@ fn money_vectors() -> Vec<(&'static str, Value)> {
     ]
 }
 
+fn later_protocols() -> Value {
+    let input = |(genesis, proofs): later_protocols::Input| json!({ "genesis": genesis, "proofs": proofs, "proof_bytes": list(&proofs, |it| json!(bytes(it))) });
+    let result = |it: Epoch| json!({ "hash": it.hash, "protocol": it.rules.protocol, "fee": it.money.fee.to_string() });
+    list(later_protocols::cases(), |(name, given, verdict)| match verdict {
+        Ok(_) => {
+            json!({ "name": name, "valid": true, "result": result(later_protocols::read(&given).unwrap()), "input": input(given) })
+        }
+        Err(error) => json!({ "name": name, "valid": false, "error": error, "input": input(given) }),
+    })
+}
+
 /// One case to a line, so that a change shows as the cases that it touches.
 fn render(sections: &[(&str, Value)]) -> String {
     let section = |(name, value): &(&str, Value)| match value.as_array() {
@@ -263,7 +274,7 @@ fn render(sections: &[(&str, Value)]) -> String {
 
 #[test]
 fn the_published_vectors_are_what_the_code_makes() {
-    let sections = [vectors(), money_vectors()].concat();
+    let sections = [vectors(), money_vectors(), vec![("later_protocols", later_protocols())]].concat();
     if std::env::var_os("UPDATE_VECTORS").is_some() {
         std::fs::write(PATH, render(&sections)).unwrap();
     }

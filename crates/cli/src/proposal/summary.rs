@@ -129,6 +129,9 @@ fn describe(change: &Change, Preview { present, coming, money, .. }: &Preview, e
         Change::Set(Parameter::Currency(currency)) => {
             format!("Show 1250 units as {}, for good.", currency.format(1250))
         }
+        Change::Set(ref later @ (Parameter::Proofs(_) | Parameter::Extension(_))) => {
+            format!("Set {later:?}.")
+        }
     }
 }
 

@@ -22,7 +22,7 @@ pub(crate) use certificate::{Certificate, Claim, Finality, Proof, Signers, Vote}
 pub(crate) use committee::Committee;
 pub(crate) use epochs::{ChangeProof, Epochs, SLOTS_PER_EPOCH, epoch_of};
 pub(crate) use evidence::Evidence;
-pub(crate) use parameters::Parameters;
+pub(crate) use parameters::{PROTOCOL, Parameters};
 pub(crate) use snapshot::BalanceProof;
 pub(crate) use transfer::{Address, Transfer, first_forgery};
 

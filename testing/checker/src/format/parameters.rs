@@ -3,7 +3,10 @@
 use anyhow::{Result, ensure};
 use serde::Deserialize;
 
-use super::{Account, Address, Hash, Hex, Money, ed25519_holds, message};
+use super::{Account, Address, Hash, Hex, Money, ed25519_holds, list, message};
+
+/// The latest protocol whose blocks can be replayed here, and the latest version of proofs.
+pub(crate) const PROTOCOL: u16 = 3;
 
 /// A value for one parameter, in a genesis or a proposal.
 #[derive(Deserialize)]
@@ -19,6 +22,8 @@ pub(super) enum Setting {
     LeastBalance(Money),
     MaxAccounts(u32),
     Currency { code: String, decimals: u8 },
+    Proofs(u16),
+    Extension { name: String, value: String },
 }
 
 impl Setting {
@@ -39,7 +44,17 @@ impl Setting {
             Setting::Currency { code, decimals } => {
                 tagged(9, &Vec::from_iter(code.bytes().chain([0; 8]).take(8).chain([*decimals])))
             }
+            Setting::Proofs(version) => tagged(10, &version.to_le_bytes()),
+            Setting::Extension { name, value } => {
+                tagged(11, &[name, value].map(|it| list(it.len(), it.as_bytes())).concat())
+            }
         }
+    }
+
+    /// Its tag, and its name if it is an extension.
+    pub(super) fn subject(&self) -> Vec<u8> {
+        let name = if let Setting::Extension { name, .. } = self { name.as_bytes() } else { &[] };
+        [&self.bytes()[..1], name].concat()
     }
 }
 
@@ -65,7 +80,8 @@ impl Parameters {
         settings: impl Iterator<Item = &'a Setting>,
         previous: Option<(&Hash, &Hash)>,
     ) -> Result<Parameters> {
-        let (mut next, mut is_allowed) = (self.clone(), true);
+        let (mut next, mut is_allowed, mut is_later) = (self.clone(), true, false);
+        let (mut proofs, mut resets_currency) = (None, false);
         for setting in settings {
             match *setting {
                 Setting::Protocol(version) => next.protocol = version,
@@ -84,10 +100,14 @@ impl Parameters {
                 Setting::MaxSupply(supply) => next.max_supply = Some(supply.0),
                 Setting::LeastBalance(least) => next.least_balance = least.0,
                 Setting::MaxAccounts(limit) => next.max_accounts = Some(limit),
-                Setting::Currency { .. } => is_allowed &= !std::mem::replace(&mut next.has_currency, true),
+                Setting::Currency { .. } => resets_currency = std::mem::replace(&mut next.has_currency, true),
+                Setting::Proofs(version) => (proofs, is_later) = (Some(version), true),
+                Setting::Extension { .. } => is_later = true,
             }
         }
-        ensure!(next.protocol <= 3, "NewProtocol");
+        ensure!(next.protocol > PROTOCOL || !is_later, "UnknownParameter");
+        let raised = Some(next.protocol).filter(|&it| previous.is_none() || it > self.protocol);
+        ensure!(proofs.or(raised).is_none_or(|it| it <= PROTOCOL), "NewProtocol");
         ensure!(next.protocol >= if previous.is_some() { self.protocol.max(2) } else { 1 }, "OldProtocol");
         ensure!((250..=100_000).contains(&next.block_transfers), "BlockLimit");
         let is_former = |it: &Address| next.former_issuers.contains(it);
@@ -100,7 +120,7 @@ impl Parameters {
             next.least_balance == self.least_balance
                 || (1..self.least_balance).contains(&next.least_balance) && next.max_accounts.is_some(),
         ];
-        ensure!(!rules.contains(&false), "Money");
+        ensure!(!resets_currency && (next.protocol > PROTOCOL || !rules.contains(&false)), "Money");
         Ok(next)
     }
 }

@@ -51,13 +51,14 @@ impl Change {
     }
 
     /// What it sets, which no other change of its proposal may.
-    fn subjects(&self) -> Vec<(&'static str, u32)> {
+    fn subjects(&self) -> Vec<(&'static str, Vec<u8>)> {
+        let of = |what, member: u32| (what, member.to_le_bytes().to_vec());
         match *self {
             Change::Admit(_) => Vec::new(),
-            Change::ReplaceKeys { member, .. } => vec![("keys", member)],
-            Change::SetStake { member, stake: 0 } => vec![("keys", member), ("stake", member)],
-            Change::SetStake { member, .. } => vec![("stake", member)],
-            Change::Set(ref setting) => vec![("parameter", setting.bytes()[0].into())],
+            Change::ReplaceKeys { member, .. } => vec![of("keys", member)],
+            Change::SetStake { member, stake: 0 } => vec![of("keys", member), of("stake", member)],
+            Change::SetStake { member, .. } => vec![of("stake", member)],
+            Change::Set(ref setting) => vec![("parameter", setting.subject())],
         }
     }
 }

@@ -133,3 +133,20 @@ fn proposals_changes_and_proofs_across_epochs() {
         proof.rests_on(&epochs)?.iter().try_for_each(|certificate| certificate.verify(&epochs))
     });
 }
+
+#[test]
+fn later_protocols_are_read_while_their_version_of_proofs_is_known() {
+    for case in cases(&load().0["later_protocols"]) {
+        let input = &case["input"];
+        let read = Epochs::from_genesis(input["genesis"].to_string().as_bytes()).and_then(|mut epochs| {
+            input["proofs"].as_array().unwrap().iter().try_for_each(|it| epochs.extend(&parse(it)))?;
+            let latest = epochs.known.last().unwrap();
+            Ok((Hex(latest.hash), latest.parameters.protocol, latest.parameters.fee.to_string()))
+        });
+        let expected = match (case["error"].as_str(), &case["result"]) {
+            (Some(error), _) => Err(error.to_owned()),
+            (None, it) => Ok((parse(&it["hash"]), parse(&it["protocol"]), parse(&it["fee"]))),
+        };
+        assert_eq!(read.map_err(|it| it.to_string()), expected, "{}", case["name"]);
+    }
+}
