@@ -600,3 +600,7 @@ The first 47 are numbered by their harm, worst first. Those that are still open 
 - [417. A test's first payout raced a boundary](bugs/bug-417-a-test-raced-a-boundary.md)
 - [418. A test of damaged logs no longer met its damage, and raced the repair](bugs/bug-418-a-test-missed-its-damage.md)
 - [419. A test's dead source gave up its port](bugs/bug-419-a-dead-source-gave-up-its-port.md)
+- [426. One UUID in 500,000 came back as other text](bugs/bug-426-uuid-taken-for-text.md)
+- [427. Books kept from webhooks drifted](bugs/bug-427-webhooks-had-no-fee.md)
+- [428. `OPTIONS /health` passed on an unhealthy node](bugs/bug-428-health-by-options.md)
+- [429. A core dump had the secret keys](bugs/bug-429-keys-in-core-dumps.md)

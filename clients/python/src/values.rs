@@ -58,6 +58,11 @@ impl Payment {
     }
 
     #[getter]
+    fn reference_hex(&self) -> String {
+        self.0.reference.to_string()
+    }
+
+    #[getter]
     fn expires(&self) -> Height {
         self.0.expires
     }

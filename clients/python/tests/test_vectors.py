@@ -109,6 +109,7 @@ class Vectors(unittest.TestCase):
             with self.subTest(case["text"]):
                 if case["reference"]:
                     self.assertEqual(payment(reference=case["text"]), payment(reference=case["reference"]))
+                    self.assertEqual(payment(reference=case["text"]).reference_hex, case["reference"])
                 else:
                     self.assertRaises(Invalid, payment, reference=case["text"])
 

@@ -26,7 +26,11 @@ class Payment:
     @property
     def amount(self) -> int: ...
     @property
-    def reference(self) -> str: ...
+    def reference(self) -> str:
+        """For people: text if the bytes are printable, and else hex."""
+    @property
+    def reference_hex(self) -> str:
+        """For programs: always 32 hex digits."""
     @property
     def expires(self) -> int: ...
 

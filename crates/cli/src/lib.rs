@@ -5,6 +5,7 @@ mod attempt;
 mod checked;
 mod connection;
 mod console;
+mod core_dumps;
 mod daemon;
 mod dates;
 mod devnet;
@@ -122,7 +123,7 @@ enum Command {
 pub fn run() -> ExitCode {
     let cli: Cli = arguments::parse();
     let out = Output { json: cli.json };
-    let status = cli.command.run(out).unwrap_or_else(|error| {
+    let status = core_dumps::forbid().and_then(|()| cli.command.run(out)).unwrap_or_else(|error| {
         out.error(&error);
         failure::exit_status(&error)
     });

@@ -14,7 +14,7 @@ use crate::output::{self, Output, spinner};
 use crate::{dates, table};
 
 const COLUMNS: &str =
-    "height,index,time,id,counterparty,amount,balance,reference,earliest_time,latest_time,fee";
+    "height,index,time,id,counterparty,amount,balance,reference,earliest_time,latest_time,fee,reference_hex";
 /// `--newest` reads so many blocks first, and then ever more at a time until a step has so many rows.
 const FIRST_STEP_BLOCKS: Height = 4;
 const ROWS_PER_STEP: usize = 4096;
@@ -230,6 +230,8 @@ impl ListTransfers {
             dates::date(earliest),
             dates::date(latest),
             fee.to_string(),
+            // A spreadsheet would take some for numbers, and all must have one form.
+            format!("'{reference}"),
         ])?;
         Ok(String::from_utf8(row.into_inner()?)?.trim_end().to_owned())
     }

@@ -11,7 +11,7 @@ use std::time::{Duration, Instant};
 use anyhow::{Context, Result, bail, ensure};
 use serde::Serialize;
 use tidewater_api::{Position, WatchPage, Watchlist};
-use tidewater_chain::{Address, Hash, Payment, Receipt, TransferId};
+use tidewater_chain::{Address, Hash, Payment, Receipt, Reference, TransferId};
 use tidewater_client::{Client, Error, Fault, Webhook, WebhookError, reference_text};
 use tokio::sync::watch;
 
@@ -69,7 +69,14 @@ struct Notice {
     sender: Address,
     receiver: Address,
     amount: String,
+    /// What the sender paid besides.
+    fee: String,
+    /// Whether the sender is the issuer, whose balance does not fall.
+    minted: bool,
+    /// Whether the receiver is, whose balance does not rise.
+    burned: bool,
     reference: String,
+    reference_hex: Reference,
     receipt: Receipt,
 }
 
@@ -110,6 +117,12 @@ impl Watch {
         let count = list.summary().addresses;
         let addresses = if count == 1 { "address" } else { "addresses" };
         out.waiting(&format!("Watching {count} {addresses} from position {from}."));
+        if let Some(account) = client.chain().latest_epoch().money.fee_account.filter(|it| list.contains(it))
+        {
+            out.waiting(&format!(
+                "{account} is the fee account. The fees that it earns are no payments, and are not listed."
+            ));
+        }
 
         let prints = webhook.is_none();
         if prints {
@@ -232,6 +245,7 @@ impl Courier {
 
     fn notice(&self, receipt: Receipt) -> Notice {
         let Payment { sender, receiver, amount, reference, .. } = receipt.transfer.payment;
+        let money = self.client.chain().money_at(receipt.block.header.height);
         Notice {
             id: receipt.transfer.id(&self.client.chain().id()),
             position: Position::of(&receipt),
@@ -241,7 +255,11 @@ impl Courier {
             sender,
             receiver,
             amount: amount.to_string(),
+            fee: money.fee_from(&sender).to_string(),
+            minted: money.is_issuer(&sender),
+            burned: money.is_issuer(&receiver),
             reference: reference_text(&reference),
+            reference_hex: reference,
             receipt,
         }
     }

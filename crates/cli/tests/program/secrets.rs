@@ -113,3 +113,23 @@ fn no_file_shows_a_key() {
     names.iter().zip(texts).for_each(|(name, text)| folder.write(name, text));
     assert_hidden(&folder, &names);
 }
+
+#[test]
+fn a_command_that_aborts_leaves_no_core_dump_for_a_key_to_be_in() {
+    use std::os::unix::process::ExitStatusExt;
+
+    use rustix::process::{Pid, Resource, Rlimit, Signal, getrlimit, prlimit};
+
+    let folder = Folder::new();
+    assert!(Command::new("mkfifo").arg(folder.path("a.key")).status().unwrap().success());
+    let mut reader = folder.spawn("address a.key", "log");
+    // This returns once the program has opened the other end.
+    let _writer = std::fs::File::options().write(true).open(folder.path("a.key")).unwrap();
+    // A handler that the kernel pipes dumps to heeds no limit, so the limit must not be what prevents one.
+    let most = getrlimit(Resource::Core).maximum;
+    prlimit(Some(Pid::from_child(&reader.0)), Resource::Core, Rlimit { current: most, maximum: most })
+        .unwrap();
+    crate::common::signal(reader.0.id().into(), Signal::ABORT);
+    let status = reader.0.wait().unwrap();
+    assert_eq!((status.signal(), status.core_dumped()), (Some(Signal::ABORT.as_raw()), false));
+}

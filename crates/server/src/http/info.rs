@@ -1,8 +1,10 @@
 //! What a validator says about itself, also while it is catching up.
 
 use axum::Json;
-use axum::extract::State;
+use axum::extract::{Request, State};
+use axum::http::Method;
 use axum::http::header::CONTENT_TYPE;
+use axum::middleware::Next;
 use axum::response::{IntoResponse, Response};
 use tidewater_api::{Code, Health, Status};
 use tidewater_chain::Genesis;
@@ -22,6 +24,16 @@ pub(super) async fn health(State(api): Shared) -> Reply<Json<Health>> {
         return Err(Code::CatchingUp.into());
     }
     Ok(Json(health))
+}
+
+/// The layer for CORS answers every OPTIONS with 200, and that is the method of HAProxy's check unless another is named.
+pub(super) async fn judge_options_too(api: Shared, request: Request, next: Next) -> Response {
+    let is_check = request.method() == Method::OPTIONS && request.uri().path() == "/health";
+    let mut response = next.run(request).await;
+    if is_check && let Err(failure) = health(api).await {
+        *response.status_mut() = failure.into_response().status();
+    }
+    response
 }
 
 /// How the validator is doing.

@@ -183,6 +183,7 @@ fn router(node: Arc<Service>, desk: Desk, room: Room) -> Router {
         .layer(middleware::map_response(failure::make_uniform))
         .layer(middleware::map_response(freshness::forbid_caching))
         .layer(CorsLayer::permissive().max_age(PREFLIGHT_LIFETIME))
+        .layer(middleware::from_fn_with_state(api.clone(), info::judge_options_too))
         .with_state(api)
 }
 
