@@ -6,11 +6,12 @@ import { keyOf } from "./address.js";
 import { join, option, readObject, u16, u32, u64 } from "./codec.js";
 import { Committee, MAX_VALIDATORS } from "./committee.js";
 import { blsVerify, checkReceiver, edVerify, hash, isAccountOf, POSSESSION_TAG } from "./crypto.js";
-import { ensure, Invalid, type Check } from "./errors.js";
-import { Genesis, Hash, Header, Payment, Protocol, Transfer, UnprovenEntry } from "./formats.js";
+import { attempt, ensure, Invalid, type Check } from "./errors.js";
+import { Genesis, Hash, Header, Payment, Protocol, Settings, Transfer, UnprovenEntry } from "./formats.js";
 import type { BlockId, Currency, Entry, EpochChangeProof, Receipt } from "./formats.js";
 import type { VoteKey } from "./keys.js";
-import { moneyAfter, type Money } from "./money.js";
+import { checkMoney, moneyAfter, type Money } from "./money.js";
+import { checkParametersExist, isKnown, nameOf, neededFor, PROTOCOL } from "./protocol.js";
 import { Amount, readSignature, senderOf, type Order, type RawSignature, type Signer } from "./signing.js";
 
 const SLOTS_PER_WINDOW = 4;
@@ -66,12 +67,26 @@ export interface Epoch {
   readonly proof?: EpochChangeProof;
 }
 
+/** Another version may have other fields, so it is named before they are refused. */
+function checkVersion(json: unknown): void {
+  const { protocol: unread, settings } = (json ?? {}) as Record<string, unknown>;
+  const protocol = Protocol.read(unread);
+  const needed = neededFor(attempt(() => Settings.read(settings)) ?? [], 0, protocol);
+  const detail = `the genesis is of protocol version ${protocol}, and this client knows only 1 to ${PROTOCOL}`;
+  ensure(protocol > 0 && (isKnown(protocol) || isKnown(needed)), "BadGenesis", detail);
+}
+
 function firstMoney({ protocol, parameters: { least_balance }, settings = [] }: Genesis): Money {
-  const names = ["protocol", "block_transfers", "least_balance", ...settings.flatMap(Object.keys)];
+  const names = ["protocol", "block_transfers", "least_balance", ...settings.map(nameOf)];
   ensure(new Set(names).size === names.length, "BadGenesis", "it sets a parameter twice");
   ensure(protocol > 1 || !settings.length, "BadGenesis", "settings need protocol 2");
-  ensure(!settings.some((it) => "issuer" in it && it.issuer.consent), "BadGenesis", "its issuer takes no consent");
-  return moneyAfter({ fee: "0", least_balance, former_issuers: [] }, settings, "BadGenesis");
+  checkParametersExist(settings, protocol, "BadGenesis");
+  const plain = { fee: "0", least_balance, former_issuers: [] };
+  if (isKnown(protocol)) {
+    ensure(!settings.some((it) => "issuer" in it && it.issuer.consent), "BadGenesis", "its issuer takes no consent");
+    checkMoney(plain, settings, "BadGenesis");
+  }
+  return moneyAfter(plain, settings);
 }
 
 export class Chain {
@@ -89,8 +104,7 @@ export class Chain {
    * With `checkedId`, the id of a genesis that has passed before, the JSON may come from anywhere and no pairing is due.
    */
   constructor(json: unknown, checkedId?: string) {
-    // Another version may have other fields, so it is named before they are refused.
-    Protocol.read((json as { protocol?: unknown } | null)?.protocol);
+    checkVersion(json);
     this.genesis = Genesis.read(json);
     const limit = this.genesis.parameters.block_transfers ?? DEFAULT_BLOCK_TRANSFERS;
     const chosen = option(u32).bytes(limit === DEFAULT_BLOCK_TRANSFERS ? null : limit);
@@ -118,7 +132,10 @@ export class Chain {
     rule(parameters.replay_window >= 4 && parameters.replay_window <= 4096, "replay_window must be from 4 to 4,096");
     const limit = parameters.block_transfers ?? DEFAULT_BLOCK_TRANSFERS;
     const allowed = this.genesis.protocol === 1 ? limit === DEFAULT_BLOCK_TRANSFERS : limit >= 250 && limit <= 100_000;
-    rule(allowed, "block_transfers must be from 250 to 100,000, or 24,000 in protocol 1");
+    rule(
+      allowed || !isKnown(this.genesis.protocol),
+      "block_transfers must be from 250 to 100,000, or 24,000 in protocol 1",
+    );
     rule(parameters.start_ms < Date.UTC(10_000, 0), "start_ms must be before the year 10000");
     const [least, supply] = [BigInt(parameters.least_balance), BigInt(accounts.supply)];
     const most = Math.min(Number(supply / least), this.moneyAt(0).max_accounts ?? Infinity);

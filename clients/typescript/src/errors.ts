@@ -22,6 +22,7 @@ type EpochCheck =
   // Of any proof. `UnknownEpoch` is no sign of forgery: add the later epochs, and try again.
   | "UnknownEpoch"
   | "WrongEpoch"
+  | "NotInHistory"
   // Of an epochs file.
   | "Damaged"
   | "NotOne"
@@ -44,6 +45,7 @@ type EpochCheck =
   | "Size"
   | "Stake"
   | "UnknownMember"
+  | "UnknownParameter"
   | "UsedKey";
 
 /** A value failed a check. It proves nothing. */

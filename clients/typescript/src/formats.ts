@@ -2,7 +2,7 @@
 
 import { Address } from "./address.js";
 import { bool, bytes, choice, closed, fixed, list, money, option, optional, pair, string, struct } from "./codec.js";
-import { u8, u16, u32, u64, wideU64, type Codec, type Value } from "./codec.js";
+import { readObject, u8, u16, u32, u64, wideU64, type Codec, type Value } from "./codec.js";
 import { ensure } from "./errors.js";
 
 export const Hash = fixed(32);
@@ -25,13 +25,8 @@ export type Entry = Value<typeof Entry>;
 const Member = closed({ stake: u64, entry: Entry });
 
 /** The version of the chain's rules and formats. It adds no bytes to the genesis, but comes before them in the chain's id. */
-export const Protocol: Codec<1 | 2> = {
-  read(json) {
-    const version = u16.read(json === undefined ? 1 : json);
-    const detail = `the genesis is of protocol version ${version}, and this client knows only 1 and 2`;
-    ensure(version === 1 || version === 2, "BadGenesis", detail);
-    return version;
-  },
+export const Protocol: Codec<number> = {
+  read: (json) => u16.read(json === undefined ? 1 : json),
   bytes: () => new Uint8Array(),
 };
 
@@ -65,11 +60,13 @@ const Parameter = choice({
   least_balance: money,
   max_accounts: u32,
   currency: Currency,
+  proofs: u16,
+  extension: closed({ name: string, value: string }),
 });
 export type Parameter = Value<typeof Parameter>;
 
 /** With none, a genesis has no bytes for them. */
-const Settings: Codec<Parameter[] | undefined> = {
+export const Settings: Codec<Parameter[] | undefined> = {
   ...optional(list(Parameter)),
   bytes: (settings) => (settings?.length ? list(Parameter).bytes(settings) : new Uint8Array()),
 };
@@ -137,9 +134,14 @@ export type Aggregate = Value<typeof Aggregate>;
 export const Certificate = struct({ claim: Claim, votes: option(Aggregate), fallback_votes: option(Aggregate) });
 export type Certificate = Value<typeof Certificate>;
 
+/** Proves a block by its place under the root of history in the change to `epoch`. */
+export const HistoryPath = struct({ block: BlockId, epoch: u32, path: Path });
+export type HistoryPath = Value<typeof HistoryPath>;
+
 export const Finality = choice({
   one_round: Certificate,
   two_rounds: struct({ notarization: Certificate, finalization: Certificate }),
+  history: HistoryPath,
 });
 export type Finality = Value<typeof Finality>;
 
@@ -159,8 +161,35 @@ export type Proposal = Value<typeof Proposal>;
 export const ApprovedProposal = closed({ proposal: Proposal, present: Aggregate, coming: Aggregate });
 export type ApprovedProposal = Value<typeof ApprovedProposal>;
 
-export const EpochChange = struct({ epoch: u32, boundary_height: u64, approved: ApprovedProposal });
-export type EpochChange = Value<typeof EpochChange>;
+/** The root of the tree over the hashes of the blocks from height 1 to `blocks`. */
+export const HistoryRoot = struct({ blocks: u64, root: Hash });
+export type HistoryRoot = Value<typeof HistoryRoot>;
+
+const PlainChange = struct({ epoch: u32, boundary_height: u64, approved: ApprovedProposal });
+const RootedChange = struct({ epoch: u32, boundary_height: u64, history: HistoryRoot, approved: ApprovedProposal });
+/** Set in the bytes of a change's `epoch` if it has a root of history. One without has no byte to say so. */
+const HAS_HISTORY = 2 ** 31;
+
+export type EpochChange = Value<typeof PlainChange> & { history?: HistoryRoot };
+export const EpochChange: Codec<EpochChange> = {
+  read(json) {
+    const change = ((readObject(json).history ?? null) === null ? PlainChange : RootedChange).read(json);
+    ensure(change.epoch < HAS_HISTORY, "Malformed", "expected a whole number below 2^31, in epoch");
+    return change;
+  },
+  bytes: ({ history, ...change }) =>
+    history ? RootedChange.bytes({ ...change, epoch: change.epoch + HAS_HISTORY, history }) : PlainChange.bytes(change),
+  decode(input) {
+    const [epoch, boundary_height] = [input.number(4), input.number(8)];
+    const history = epoch >= HAS_HISTORY ? HistoryRoot.decode!(input) : null;
+    return {
+      epoch: epoch % HAS_HISTORY,
+      boundary_height,
+      approved: ApprovedProposal.decode!(input),
+      ...(history ? { history } : {}),
+    };
+  },
+};
 
 export const EpochChangeProof = struct({
   change: EpochChange,

@@ -19,18 +19,26 @@ export type Money = Readonly<{
   currency?: Currency;
 }>;
 
-/** The rules after `settings`, whose consents the caller has checked. */
-export function moneyAfter(present: Money, settings: Parameter[], check: Check): Money {
-  const rule = (holds: unknown, detail: string) => ensure(holds, check, detail);
+/** The rules after `settings`, which are not judged. */
+export function moneyAfter(present: Money, settings: Parameter[]): Money {
   let next = present;
   for (const setting of settings) {
-    if ("protocol" in setting || "block_transfers" in setting) continue;
-    for (const name of ["max_fee", "currency"]) rule(!(name in setting && name in next), `${name} is set for good`);
+    if ("protocol" in setting || "block_transfers" in setting || "proofs" in setting || "extension" in setting)
+      continue;
     if ("issuer" in setting) {
       const former_issuers = next.former_issuers.concat(next.issuer ?? []);
       next = { ...next, issuer: setting.issuer.address, former_issuers };
     } else next = { ...next, ...setting };
   }
+  return next;
+}
+
+/** Judges `settings`, all but their consents. */
+export function checkMoney(present: Money, settings: Parameter[], check: Check): void {
+  const rule = (holds: unknown, detail: string) => ensure(holds, check, detail);
+  for (const name of ["max_fee", "currency"])
+    rule(!(name in present && settings.some((it) => name in it)), `${name} is set for good`);
+  const next = moneyAfter(present, settings);
   const { fee, fee_account, max_fee = "0", issuer, max_supply, max_accounts } = next;
   const least = BigInt(next.least_balance);
   rule(least >= 1n && least <= BigInt(present.least_balance), "least_balance must be at least 1, and cannot rise");
@@ -48,7 +56,6 @@ export function moneyAfter(present: Money, settings: Parameter[], check: Check):
     rule(!hasSmallOrder(address), "anyone could sign for the address of the issuer or the fee_account");
     rule(!next.former_issuers.includes(address), "a former issuer cannot be the issuer or the fee_account");
   }
-  return next;
 }
 
 /** Such as `12.50 USD` for 1,250 units, or `1250` with no currency. */

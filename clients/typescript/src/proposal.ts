@@ -6,8 +6,9 @@ import type { Chain, Epoch, EpochParameters } from "./chain.js";
 import { Committee, indexesIn, MAX_VALIDATORS } from "./committee.js";
 import { edVerify, hash } from "./crypto.js";
 import { ensure } from "./errors.js";
-import { Hash, Proposal, type ApprovedProposal, type Entry } from "./formats.js";
-import { moneyAfter, type Money } from "./money.js";
+import { Hash, Proposal, type ApprovedProposal, type Entry, type Parameter } from "./formats.js";
+import { checkMoney, moneyAfter, type Money } from "./money.js";
+import { checkParametersExist, isKnown, nameOf, neededFor } from "./protocol.js";
 
 const MAX_PROPOSAL_BYTES = 128 << 10;
 
@@ -18,11 +19,15 @@ function entriesOf({ changes }: Proposal): Entry[] {
 function checkConflicts({ changes }: Proposal, present: Committee): void {
   const [members, alreadySet] = [new Set(present.seats.map(({ member }) => member)), new Set<string>()];
   function setOnce(what: string): void {
-    ensure(!alreadySet.has(what), "Conflict", `the proposal sets ${what} twice`);
+    ensure(
+      !alreadySet.has(what),
+      "Conflict",
+      `the proposal sets ${what.replace(/^extension .*/s, "an extension")} twice`,
+    );
     alreadySet.add(what);
   }
   for (const change of changes) {
-    if ("set" in change) setOnce(Object.keys(change.set)[0]!);
+    if ("set" in change) setOnce(nameOf(change.set));
     if ("set" in change || "admit" in change) continue;
     const { member } = "set_stake" in change ? change.set_stake : change.replace_keys;
     ensure(members.has(member), "UnknownMember", `member ${member} is not in the committee`);
@@ -80,22 +85,26 @@ function committeeAfter({ changes }: Proposal, present: Committee, id: Hash): Co
   return coming;
 }
 
-function parametersAfter({ changes }: Proposal, present: EpochParameters): EpochParameters {
-  const coming = changes.reduce((sum, change) => ("set" in change ? { ...sum, ...change.set } : sum), present);
-  const { protocol, block_transfers: limit } = coming;
-  ensure(protocol <= 2, "NewProtocol", `the proposal sets protocol version ${protocol}; upgrade this client`);
+function parametersAfter(settings: Parameter[], present: EpochParameters): EpochParameters {
+  const { protocol, block_transfers: limit } = settings.reduce<EpochParameters>(
+    (sum, it) => ({ ...sum, ...it }),
+    present,
+  );
+  const needed = neededFor(settings, present.protocol, protocol);
+  ensure(isKnown(needed), "NewProtocol", `the proposal needs protocol version ${needed}; upgrade this client`);
   ensure(protocol >= Math.max(2, present.protocol), "OldProtocol", "the protocol must be at least 2, and cannot fall");
-  ensure(limit >= 250 && limit <= 100_000, "BlockLimit", "block_transfers must be from 250 to 100,000");
+  checkParametersExist(settings, protocol, "UnknownParameter");
+  const fits = (limit >= 250 && limit <= 100_000) || !isKnown(protocol);
+  ensure(fits, "BlockLimit", "block_transfers must be from 250 to 100,000");
   return { protocol, block_transfers: limit };
 }
 
-function rulesAfter(chain: Chain, { previous, changes }: Proposal, present: Money): Money {
-  const settings = changes.flatMap((change) => ("set" in change ? change.set : []));
+function checkMoneySettings(chain: Chain, previous: Hash, settings: Parameter[], present: Money): void {
   for (const { address, consent } of settings.flatMap((it) => ("issuer" in it ? it.issuer : []))) {
     const message = chain.message("issuer", Hash.bytes(previous));
     ensure(consent && edVerify(consent, message, bytesToHex(keyOf(address))), "Money", "the issuer has not consented");
   }
-  return moneyAfter(present, settings, "Money");
+  checkMoney(present, settings, "Money");
 }
 
 /** What follows `epoch` if `proposal` ends it. The committee gets the new `id` only if a key or a stake changes. */
@@ -112,11 +121,10 @@ export function applyProposal(
   checkConflicts(proposal, epoch.committee);
   checkKeys(chain, epoch, entriesOf(proposal));
   const committee = committeeAfter(proposal, epoch.committee, id);
-  return {
-    committee,
-    parameters: parametersAfter(proposal, epoch.parameters),
-    money: rulesAfter(chain, proposal, epoch.money),
-  };
+  const settings = proposal.changes.flatMap((change) => ("set" in change ? change.set : []));
+  const parameters = parametersAfter(settings, epoch.parameters);
+  if (isKnown(parameters.protocol)) checkMoneySettings(chain, proposal.previous, settings, epoch.money);
+  return { committee, parameters, money: moneyAfter(epoch.money, settings) };
 }
 
 export function checkApprovals(chain: Chain, approved: ApprovedProposal, present: Committee, coming: Committee): void {

@@ -70,6 +70,7 @@ export function claimedFinal(finality: Finality): { block: BlockId; certificates
     ensure("fast_final" in claim, "WrongCertificate", "one round takes a fast_final certificate");
     return { block: claim.fast_final, certificates: [finality.one_round] };
   }
+  ensure("two_rounds" in finality, "WrongCertificate", "a path is no certificate");
   const { notarization, finalization } = finality.two_rounds;
   const [first, second] = [notarization.claim, finalization.claim];
   const fit = "notar" in first && "final" in second && second.final === first.notar.slot;

@@ -5,6 +5,7 @@ import { text } from "node:stream/consumers";
 import { Api } from "../src/http.js";
 import type { Chain, Receipt } from "../src/index.js";
 import { leaf } from "../src/merkle.js";
+import { claimedFinal } from "../src/verify.js";
 
 const ZERO = "00".repeat(32);
 
@@ -21,7 +22,7 @@ function forge(lie: string, chain: Chain, old: Receipt, transfer: any): unknown 
   });
   if (lie === "invented-block") return receipt(old.block.finality);
   const { finality } = old.block;
-  const { signature } = ("one_round" in finality ? finality.one_round : finality.two_rounds.notarization).votes!;
+  const { signature } = claimedFinal(finality).certificates[0]!.votes!;
   const claim = { [lie === "notarized-only" ? "notar" : "fast_final"]: chain.blockId(header) };
   return receipt({ one_round: { claim, votes: { signers: lie === "one-signer" ? "01" : "0f", signature } } });
 }

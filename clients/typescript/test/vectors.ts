@@ -14,6 +14,7 @@ import { atOnce } from "../src/steps.js";
 import { epochSuite } from "./epochs.js";
 import { cases, equal, fails, nameOf, type Suite } from "./expect.js";
 import { moneySuite } from "./money.js";
+import { protocolSuite } from "./protocols.js";
 import { blsKeyGen } from "./secrets.js";
 
 export function vectorSuite(vectors: any): Suite {
@@ -22,6 +23,7 @@ export function vectorSuite(vectors: any): Suite {
   return {
     ...epochSuite(vectors),
     ...moneySuite(vectors),
+    ...protocolSuite(vectors),
     keys() {
       const secret = (role: string) =>
         sha256(join([utf8ToBytes(`tidewater/key/${role}`), hexToBytes(keys.validator_seed)]));
