@@ -4,7 +4,7 @@
 import { sameBlock, type Chain } from "./chain.js";
 import { readObject } from "./codec.js";
 import { ensure } from "./errors.js";
-import { Header, type BlockId } from "./formats.js";
+import { Header, type BlockId, type FinalityProof } from "./formats.js";
 import type { Api } from "./http.js";
 
 /** So many headers are fetched at a time. */
@@ -14,38 +14,52 @@ const PAGE = 256;
 export class Ancestry {
   /** The highest first. */
   readonly #marks: [height: number, BlockId][];
-  #lastPage = new Map<number, BlockId>();
+  #lastPage: Header[] = [];
 
   constructor(
     readonly chain: Chain,
-    readonly top: Header,
+    readonly top: FinalityProof,
   ) {
-    this.#marks = [[top.height - 1, top.parent]];
+    this.#marks = [[top.header.height - 1, top.header.parent]];
   }
 
+  /** Nothing below `height` is fetched, for a follower's blocks may begin there. */
   async find(api: Api, height: number): Promise<BlockId> {
-    ensure(height >= 1 && height < this.top.height, "WrongEpoch", "that block is no ancestor");
-    let page = this.#lastPage;
-    while (!page.has(height)) {
+    ensure(height >= 1 && height < this.top.header.height, "WrongEpoch", "that block is no ancestor");
+    for (let page = this.#lastPage; ;) {
+      const header = page.find((it) => it.height === height);
+      if (header) return this.chain.blockId(header);
       const [last, id] = this.#marks.filter(([marked]) => marked >= height).at(-1)!;
-      const first = last - ((last - 1) % PAGE);
+      const first = Math.max(height, last - PAGE + 1);
       this.#lastPage = page = await this.#page(api, first, last, id);
-      if (first <= this.#marks.at(-1)![0]) this.#marks.push([first - 1, page.get(first - 1)!]);
+      if (first <= this.#marks.at(-1)![0]) this.#marks.push([first - 1, page[0]!.parent]);
     }
-    return page.get(height)!;
   }
 
-  /** The ids from the parent of `first` to `last`, which has this `id`. */
-  async #page(api: Api, first: number, last: number, id: BlockId): Promise<Map<number, BlockId>> {
-    const [headers, ids] = [[] as Header[], new Map([[last, id]])];
+  /** The proof of the block at `height`, by the certificates of `top`. */
+  async prove(api: Api, height: number): Promise<FinalityProof> {
+    const pages: Header[][] = [];
+    for (let child = this.top.header; child.height > height; child = pages.at(-1)![0]!)
+      pages.push(await this.#page(api, Math.max(height, child.height - PAGE), child.height - 1, child.parent));
+    const [header, ...descendants] = [...pages.reverse().flat(), this.top.header, ...this.top.descendants];
+    return { header: header!, descendants, finality: this.top.finality };
+  }
+
+  /** The headers from `first` to `last`, which has this `id`. */
+  async #page(api: Api, first: number, last: number, id: BlockId): Promise<Header[]> {
+    const headers: Header[] = [];
     for await (const { proof } of api.sparing().stream(`/v1/blocks?from=${first}&transfers=false&descendants=16`)) {
       if (headers.push(Header.read(readObject(proof).header)) > last - first) break;
     }
     for (let height = last; height >= first; height--) {
       const header = headers[height - first];
-      ensure(header && sameBlock(this.chain.blockId(header), ids.get(height)!), "BrokenChain", "a header is missing");
-      ids.set(height - 1, header.parent);
+      ensure(
+        header?.height === height && sameBlock(this.chain.blockId(header), id),
+        "BrokenChain",
+        "a header is missing",
+      );
+      id = header.parent;
     }
-    return ids;
+    return headers;
   }
 }

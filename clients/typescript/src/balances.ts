@@ -1,11 +1,12 @@
 // What an account holds. With no height to go by, an answer must reflect a read barrier.
 
 import { money, struct, u64 } from "./codec.js";
-import { ensure, hasCode } from "./errors.js";
-import { BalanceProof } from "./formats.js";
+import { hasCode, Problem } from "./errors.js";
+import { BalanceProof, type Header } from "./formats.js";
 import type { Api } from "./http.js";
 import { ensureReached, type Tip } from "./tip.js";
-import { verifyBalance, type ProvenBalance } from "./verify.js";
+import type { Verifier } from "./retirement.js";
+import { checkBalance, type ProvenBalance } from "./verify.js";
 
 /** A validator that has no snapshot, or only an earlier one, will have the next. */
 const NO_SNAPSHOT_YET = ["not_found", "catching_up"];
@@ -22,7 +23,10 @@ export class Balances {
   /** The latest snapshot that a balance has been given from. */
   #snapshotHeight = 0;
 
-  constructor(readonly tip: Tip) {}
+  constructor(
+    readonly verifier: Verifier,
+    readonly tip: Tip,
+  ) {}
 
   /** On one node's word. */
   claimed(address: string, since: number | undefined, signal?: AbortSignal): Promise<Balance> {
@@ -45,7 +49,12 @@ export class Balances {
     const fetch = async (api: Api) => {
       const proof = BalanceProof.read(await api.request(path));
       await epochs.coverSlot(api, proof.snapshot.manifest.header.slot);
-      return verifyBalance(chain, address, proof);
+      await this.tip.refreshEpochs();
+      // No hash ties a snapshot to the present, so one of retired keys is only waited out.
+      if (!this.verifier.believes(proof.snapshot.manifest.header)) throw new Problem("catching_up");
+      const answer = checkBalance(this.verifier, address, proof);
+      epochs.note(proof.snapshot.manifest.header);
+      return answer;
     };
     const question = async (api: Api, endIn = (_: number) => {}) => {
       answers.set(api.url, await fetch(api));
@@ -53,7 +62,7 @@ export class Balances {
       if (2 * answers.size >= validators.count) endIn(validators.options.patienceMs);
     };
     const passBarrier = async (api: Api) => {
-      await epochs.onStatus(api, await api.request("/v1/status"));
+      await this.tip.status(api);
       const barrier = await this.tip.barrier(api);
       // A liar could otherwise name a height that no snapshot will reach.
       if (barrier > this.tip.floor) await this.tip.proveAt(api, barrier);
@@ -67,13 +76,13 @@ export class Balances {
     }
     // A slow node may have shown a rival, or that a quick one's signers had retired.
     chain.checkNoRival();
-    const kept = [...answers.values()].filter(({ proof }) => chain.isInside(proof.snapshot.manifest.header));
-    ensure(kept.length, "WrongEpoch", "only retired keys have proven a balance");
+    const stands = (header: Header) => chain.isInside(header) && this.verifier.believes(header);
+    const kept = [...answers.values()].filter(({ proof }) => stands(proof.snapshot.manifest.header));
     // The keys of an epoch that has ended may have leaked.
     const wanted = since === undefined ? Math.max(this.tip.floor, epochs.leastHeight) : least;
-    let latest = kept.reduce((best, other) => (other.height > best.height ? other : best));
-    while (latest.height < wanted) {
-      const next = latest.height + 1;
+    let latest = kept.sort((one, other) => other.height - one.height)[0];
+    while (!latest || latest.height < wanted) {
+      const next = latest ? latest.height + 1 : epochs.leastHeight;
       const later = async (api: Api) => {
         const answer = await fetch(api.sparing().since(next));
         ensureReached(answer.height, next);

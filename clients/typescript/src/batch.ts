@@ -9,10 +9,10 @@ import { audit, ensureAncestor } from "./expiry.js";
 import { REFUSALS } from "./failover.js";
 import { Hash, Receipt, type BlockId, type FinalityProof, type Transfer } from "./formats.js";
 import type { Api, Json } from "./http.js";
-import { checkInclusion, growLevels, pathIn } from "./merkle.js";
-import type { Outages } from "./objections.js";
+import { checkInclusion, growLevels, leaf, pathIn } from "./merkle.js";
 import { inTurns } from "./steps.js";
-import { ABRIDGED, type Stretches } from "./stretches.js";
+import { ABRIDGED } from "./stretches.js";
+import type { Ties } from "./ties.js";
 import { ensureReached, type Tip } from "./tip.js";
 import { checkBlock, checkProof, outline } from "./verify.js";
 
@@ -32,14 +32,13 @@ export class Batch {
   readonly #reasons = new Map<Hash, Reason>();
   /** For each failure of a whole offer, what that node said of each transfer. */
   readonly #codes = new WeakMap<Error, Map<Hash, string>>();
-  readonly #outages: Outages = new Map();
   /** By URL, the height in its last heartbeat, and when that came. */
   readonly #heartbeats = new Map<string, { height: number; at: number }>();
   /** By URL, the height at which one node has stood still while another there went on. */
   readonly #deadEnds = new Map<string, number>();
 
   constructor(
-    readonly stretches: Stretches,
+    readonly ties: Ties,
     readonly tip: Tip,
     transfers: Map<Hash, Transfer>,
   ) {
@@ -85,10 +84,7 @@ export class Batch {
     for await (const line of api.sparing().stream(`/v1/transfers/stream?${ABRIDGED}`, [...this.#open.values()])) {
       if (line.type === "block") {
         if (!proofs.size) await this.tip.refreshEpochsInTime();
-        const proof = await inTurns(
-          checkProof(this.#chain, await this.stretches.complete(api, line.proof, this.#outages)),
-          api.signal,
-        );
+        const proof = await inTurns(checkProof(this.ties, await this.ties.complete(api, line.proof)), api.signal);
         this.tip.note(proof.header);
         proofs.set(proof.header.height, proof);
       } else if (line.type === "heartbeat") {
@@ -136,10 +132,7 @@ export class Batch {
     while (this.#open.size) {
       const [id, { payment }] = [...this.#open].reduce((a, b) => (b[1].payment.expires < a[1].payment.expires ? b : a));
       // This also waits for that height, by when most are usually settled.
-      this.#note(
-        id,
-        await audit(this.stretches, this.tip, payment, signal, (api) => this.#untilNear(api, payment.expires)),
-      );
+      this.#note(id, await audit(this.ties, this.tip, payment, signal, (api) => this.#untilNear(api, payment.expires)));
       const due = [...this.#open.values()].map((it) => it.payment.expires).filter((it) => it <= this.tip.floor);
       if (due.length > MOST_AUDITS) await this.#scan([...new Set(due)], signal);
     }
@@ -176,16 +169,15 @@ export class Batch {
 
   /** Gives the block's parent. */
   async #searchBlock(api: Api, height: number, named?: BlockId): Promise<BlockId> {
-    // Every expiry rests on the block that no child names.
-    const answer = await this.stretches.block(api, height, named && this.#outages);
-    const { proof, transfers } = await inTurns(checkBlock(this.#chain, height, answer), api.signal);
+    const answer = await this.ties.block(api, height);
+    const { proof, transfers } = await inTurns(checkBlock(this.ties, height, answer), api.signal);
     if (named) ensureAncestor(this.#chain.blockId(proof.header), named);
     const senders = new Set(Array.from(this.#open.values(), (it) => it.payment.sender));
     let levels: Hash[][] | undefined;
     for (const [index, transfer] of transfers.entries()) {
       const id = senders.has(transfer.payment.sender) && this.#chain.transferId(transfer.payment);
       if (!id || !this.#open.has(id)) continue;
-      levels ??= await inTurns(growLevels(transfers), api.signal);
+      levels ??= await inTurns(growLevels(transfers, leaf), api.signal);
       this.#note(id, { transfer, index, path: pathIn(levels, index), block: proof });
     }
     return proof.header.parent;

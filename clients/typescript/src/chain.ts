@@ -16,6 +16,7 @@ import { Amount, readSignature, senderOf, type Order, type RawSignature, type Si
 
 const SLOTS_PER_WINDOW = 4;
 const SLOTS_PER_EPOCH = 10_000_000_000;
+const ACTIVATION_DELAY_WINDOWS = 4;
 const ZERO = "00".repeat(32);
 const DEFAULT_BLOCK_TRANSFERS = 24_000;
 
@@ -42,6 +43,14 @@ export type Unsigned = Required<Order> & { expires: number; sender?: string };
 
 const message = (kind: Kind, chainId: Hash, value: Uint8Array) =>
   join([utf8ToBytes(`tidewater/${kind}`), hexToBytes(chainId), value]);
+
+/** The height of the boundary block that a reconfiguration block at `height` fixes. */
+export function boundaryAfter(chain: Chain, height: number): number {
+  const { replay_window } = chain.genesis.parameters;
+  const interval = Math.min(Math.max(2 * Math.floor(replay_window / 4), 4), 128);
+  const roundUp = (blocks: number) => Math.ceil(blocks / interval) * interval;
+  return roundUp(height) + roundUp(ACTIVATION_DELAY_WINDOWS * replay_window);
+}
 
 export const sameBlock = (a: BlockId, b: BlockId): boolean => a.slot === b.slot && a.hash === b.hash;
 
@@ -132,10 +141,7 @@ export class Chain {
     rule(parameters.replay_window >= 4 && parameters.replay_window <= 4096, "replay_window must be from 4 to 4,096");
     const limit = parameters.block_transfers ?? DEFAULT_BLOCK_TRANSFERS;
     const allowed = this.genesis.protocol === 1 ? limit === DEFAULT_BLOCK_TRANSFERS : limit >= 250 && limit <= 100_000;
-    rule(
-      allowed || !isKnown(this.genesis.protocol),
-      "block_transfers must be from 250 to 100,000, or 24,000 in protocol 1",
-    );
+    rule(allowed, "block_transfers must be from 250 to 100,000, or 24,000 in protocol 1");
     rule(parameters.start_ms < Date.UTC(10_000, 0), "start_ms must be before the year 10000");
     const [least, supply] = [BigInt(parameters.least_balance), BigInt(accounts.supply)];
     const most = Math.min(Number(supply / least), this.moneyAt(0).max_accounts ?? Infinity);

@@ -3,7 +3,7 @@
 import { Deadline } from "./deadline.js";
 import type { Address, Receipt } from "./formats.js";
 import { lastWhole, order, type Statement } from "./statement.js";
-import type { Stretches } from "./stretches.js";
+import type { Ties } from "./ties.js";
 import type { Tip } from "./tip.js";
 import { Watchlist } from "./watch.js";
 
@@ -31,7 +31,7 @@ export class Crowd {
   #height?: Promise<unknown>;
 
   constructor(
-    readonly stretches: Stretches,
+    readonly ties: Ties,
     readonly tip: Tip,
   ) {}
 
@@ -81,7 +81,7 @@ export class Crowd {
       const requests = [...this.#requests];
       if (!requests.length) return this.#stop();
       if (!this.#list || requests.some(({ address }) => !this.#list!.addresses.has(address)))
-        this.#list = new Watchlist(this.stretches, this.tip, new Set([...this.#members].map((it) => it.address)));
+        this.#list = new Watchlist(this.ties, this.tip, new Set([...this.#members].map((it) => it.address)));
       const [list, first] = [this.#list, requests.reduce((one, other) => (other.place < one.place ? other : one))];
       this.#awaited = first.place;
       try {

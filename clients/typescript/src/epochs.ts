@@ -2,27 +2,27 @@
 
 import { equalBytes } from "@noble/curves/utils.js";
 import { bytesToHex, isBytes, utf8ToBytes } from "@noble/hashes/utils.js";
-import { checkChain, epochOf, kindOf, sameBlock, type Chain, type Epoch } from "./chain.js";
+import { boundaryAfter, checkChain, epochOf, kindOf, sameBlock, type Chain, type Epoch } from "./chain.js";
 import { Input, join } from "./codec.js";
 import { hash } from "./crypto.js";
 import { attempt, ensure, Invalid } from "./errors.js";
 import { EpochChange, EpochChangeProof, Hash, type Header } from "./formats.js";
+import { Present } from "./present.js";
 import { applyProposal, checkApprovals } from "./proposal.js";
 import { commitsToHistory } from "./protocol.js";
-import { claimedFinal, verifyCertificate, verifyProof } from "./verify.js";
+import { bySignatures } from "./retirement.js";
+import { atOnce } from "./steps.js";
+import { certifiedBy, checkProof, claimedFinal, verifyCertificate, type Claimed } from "./verify.js";
 
 const MAGIC = utf8ToBytes("tidewater/epochs");
-const ACTIVATION_DELAY_WINDOWS = 4;
 
 export const hashOf = (chain: Chain, change: EpochChange): Hash =>
   hash(chain.message("change", EpochChange.bytes(change)));
 
-/** The height of the boundary block that a reconfiguration block at `height` fixes. */
-export function boundaryAfter(chain: Chain, height: number): number {
-  const { replay_window } = chain.genesis.parameters;
-  const interval = Math.min(Math.max(2 * Math.floor(replay_window / 4), 4), 128);
-  const roundUp = (blocks: number) => Math.ceil(blocks / interval) * interval;
-  return roundUp(height) + roundUp(ACTIVATION_DELAY_WINDOWS * replay_window);
+/** A change passes by its signatures, also those of retired keys: the later changes and the trusted hash tie it. */
+function certificatesOf({ certificates }: Claimed): Claimed["certificates"] {
+  ensure(certificates.length, "WrongCertificate", "a path proves no change");
+  return certificates;
 }
 
 function checkAnnouncement(chain: Chain, { change, block }: EpochChangeProof, id: Hash, isTrusted: boolean): void {
@@ -33,14 +33,16 @@ function checkAnnouncement(chain: Chain, { change, block }: EpochChangeProof, id
     rule(kindOf(header) === "suffix" && header.register === id && isBefore(header));
     const claimed = attempt(() => claimedFinal(finality));
     rule(header.height === change.boundary_height && claimed && sameBlock(claimed.block, chain.blockId(header)));
-    if (!isTrusted) for (const certificate of claimed!.certificates) verifyCertificate(chain, certificate);
+    if (!isTrusted) for (const certificate of certificatesOf(claimed!)) verifyCertificate(chain, certificate);
   } else {
-    const [{ expires }, certified] = [change.approved.proposal, block.reconfiguration.descendants.at(-1) ?? header];
+    const [{ expires }, certified] = [change.approved.proposal, certifiedBy(block.reconfiguration)];
     ensure(header.height <= BigInt(expires), "Expired", `the proposal expired at height ${expires}`);
     rule(kindOf(header) === "reconfiguration" && header.register === id && isBefore(header));
     rule(change.boundary_height === boundaryAfter(chain, header.height));
     rule(isBefore(certified) && certified.height <= change.boundary_height);
-    if (!isTrusted) verifyProof(chain, block.reconfiguration);
+    if (isTrusted) return;
+    certificatesOf(claimedFinal(finality));
+    atOnce(checkProof(bySignatures(chain), block.reconfiguration));
   }
 }
 
@@ -101,6 +103,7 @@ export function readEpochs(chain: Chain, file: Uint8Array, trusted?: string): vo
   }
   // A rival comes before anything that is new.
   for (const epoch of trial.epochs) chain.addEpoch(epoch);
+  Present.of(chain).onBegun(chain.epochs[vouched]!);
 }
 
 /** The epochs file of all that `chain` knows. Keep it, and only ever extend it. */

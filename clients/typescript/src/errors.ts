@@ -23,6 +23,8 @@ type EpochCheck =
   | "UnknownEpoch"
   | "WrongEpoch"
   | "NotInHistory"
+  // Only retired keys vouch for it, so it may be forged or true. `Client.renew` finds out.
+  | "Untied"
   // Of an epochs file.
   | "Damaged"
   | "NotOne"

@@ -7,7 +7,8 @@ import { BlockId, Excerpt, Hash, type Header, type Payment, type Receipt } from 
 import type { Api } from "./http.js";
 import { checkExcerpt, fingerprint, growTree } from "./merkle.js";
 import { inTurns } from "./steps.js";
-import { ABRIDGED, type Stretches } from "./stretches.js";
+import { ABRIDGED } from "./stretches.js";
+import type { Ties } from "./ties.js";
 import type { Tip } from "./tip.js";
 import { checkBlock, checkProof } from "./verify.js";
 
@@ -33,20 +34,20 @@ export function verifyExcerpt(
  * Gives its receipt, or `null` if it has provably expired. Each node is asked for that height once it `mayBeNear`.
  */
 export async function audit(
-  stretches: Stretches,
+  ties: Ties,
   tip: Tip,
   payment: Payment,
   signal: AbortSignal,
   mayBeNear?: (api: Api) => Promise<void>,
 ): Promise<Receipt | null> {
-  const { chain, validators } = stretches;
+  const { chain, validators } = tip;
   const [id, { expires }] = [chain.transferId(payment), payment];
   if (expires === 0) return null;
   const lowest = Math.max(1, expires - chain.genesis.parameters.replay_window + 1);
   // The order of the validators is the audit's own, lest one get the next payment by a quick block.
   const question = async (api: Api) => {
     await mayBeNear?.(api);
-    return { last: await awaitHeader(stretches, tip, api, expires), url: api.url };
+    return { last: await awaitHeader(ties, tip, api, expires), url: api.url };
   };
   const { last, url } = await validators.fork().ask(question, signal, REFUSALS);
   tip.note(last);
@@ -59,7 +60,7 @@ export async function audit(
     for await (const line of api.sparing().stream(`/v1/transfers/${id}/excerpts?expires=${expires}&from=${height}`)) {
       const { listed, header } = verifyExcerpt(chain, block, id, line);
       // A fingerprint is half an id, and a sender can make two that share one. The block has the last word.
-      const receipt = listed && (await receiptIn(stretches, api, height, block, payment));
+      const receipt = listed && (await receiptIn(ties, api, height, block, payment));
       if (receipt) return receipt;
       [height, block] = [height - 1, header.parent];
       if (height < next.height) next = { height, block };
@@ -77,10 +78,10 @@ export function ensureAncestor(block: BlockId, named: BlockId): void {
   ensure(sameBlock(block, named), "BrokenChain", "a block is not the parent of the next");
 }
 
-async function awaitHeader(stretches: Stretches, tip: Tip, api: Api, height: number): Promise<Header> {
+async function awaitHeader(ties: Ties, tip: Tip, api: Api, height: number): Promise<Header> {
   for await (const { proof } of api.sparing().stream(`/v1/blocks?from=${height}&transfers=false&${ABRIDGED}`)) {
     await tip.refreshEpochs();
-    const { header } = await inTurns(checkProof(stretches.chain, await stretches.complete(api, proof)), api.signal);
+    const { header } = await inTurns(checkProof(ties, await ties.complete(api, proof)), api.signal);
     ensure(header.height === height, "WrongBlock", `this block is not at height ${height}`);
     return header;
   }
@@ -88,14 +89,14 @@ async function awaitHeader(stretches: Stretches, tip: Tip, api: Api, height: num
 }
 
 async function receiptIn(
-  stretches: Stretches,
+  ties: Ties,
   api: Api,
   height: number,
   block: BlockId,
   payment: Payment,
 ): Promise<Receipt | undefined> {
-  const [{ chain }, answer] = [stretches, await stretches.block(api, height)];
-  const { proof, transfers } = await inTurns(checkBlock(chain, height, answer), api.signal);
+  const [{ chain }, answer] = [ties, await ties.block(api, height)];
+  const { proof, transfers } = await inTurns(checkBlock(ties, height, answer), api.signal);
   ensureAncestor(chain.blockId(proof.header), block);
   const id = chain.transferId(payment);
   const index = transfers.findIndex(

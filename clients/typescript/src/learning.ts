@@ -1,14 +1,16 @@
 // Fetches a chain's epoch changes from nodes that it does not trust. It only ever extends what the chain knows.
 
 import { epochOf, type Chain, type Epoch } from "./chain.js";
-import { items, readObject, u32 } from "./codec.js";
+import { items, u32 } from "./codec.js";
 import { Turns } from "./deadline.js";
 import { epochsFile, extendChain, hashOf } from "./epochs.js";
 import { attempt, ensure, hasCode, Problem } from "./errors.js";
-import { EpochChangeProof, Hash, Header } from "./formats.js";
+import { EpochChangeProof, Hash, type Header } from "./formats.js";
 import type { Api } from "./http.js";
 import type { Options } from "./options.js";
+import { Present } from "./present.js";
 import { inTurns, type Steps } from "./steps.js";
+import { lastHeaderOf, outline } from "./verify.js";
 
 /** The most that is held unchecked on the way to a trusted hash: a change a day for twenty years. */
 const MOST_UNCHECKED_BYTES = 16 << 20;
@@ -21,7 +23,7 @@ export class Epochs {
   readonly #onEpoch: Options["onEpoch"];
   /** Each node is asked by one caller at a time, and none waits for another node. */
   readonly #turns = new Map<string, Turns>();
-  /** The latest epoch of which a block is proven. */
+  /** The latest epoch of which this client has proven a block. */
   #begun = 0;
 
   constructor(
@@ -33,6 +35,13 @@ export class Epochs {
     this.#keep(0);
   }
 
+  /** What is known of the present epoch, which is no earlier than the trusted one. */
+  get present(): Present {
+    const present = Present.of(this.chain);
+    if (this.#trustedEpoch) present.onBegun(this.#trustedEpoch);
+    return present;
+  }
+
   /** Gives the latest epoch whose hash is kept, now that this one's may be. */
   #keep(number: number): number {
     const latest = Math.max(number, this.#trustedEpoch?.number ?? 0, latestKept.get(this.chain) ?? 0);
@@ -42,13 +51,13 @@ export class Epochs {
 
   /** Nothing below this height is current, and retired keys may have forged it. */
   get leastHeight(): number {
-    const { epochs } = this.chain;
-    return Math.max(...[epochs[this.#begun], epochs.at(-2), this.#trustedEpoch].map((it) => it?.firstHeight ?? 0));
+    return this.present.begun.firstHeight;
   }
 
   /** Takes note of a header that is proven final. */
   note({ slot }: Header): void {
     const { number, hash } = this.chain.epochAt(slot);
+    this.present.onBegun(this.chain.epochAt(slot));
     if (number <= this.#begun) return;
     this.#begun = number;
     // The hash that the caller keeps must only move on.
@@ -59,8 +68,9 @@ export class Epochs {
 
   /** Sees that the epochs of an unchecked `proof` from `api` are known. */
   async cover(api: Api, proof: unknown): Promise<void> {
-    const { header, descendants } = readObject(proof);
-    return this.coverSlot(api, Header.read(items(descendants).at(-1) ?? header).slot);
+    const { finality } = outline(proof);
+    if ("history" in finality) await this.#learn(api, finality.history.epoch);
+    return this.coverSlot(api, lastHeaderOf(proof).slot);
   }
 
   /** Even if the committee of a later epoch is the same, its parameters may not be. */
@@ -140,7 +150,7 @@ export class Epochs {
       if (known?.hash === hashOf(this.chain, proof.change)) continue;
       const isOpen = proof.change.epoch > (this.#trustedEpoch?.number ?? 0);
       ensure(isOpen, "Untrusted", "the node's epoch changes do not lead to the trusted hash");
-      extendChain(this.chain, proof);
+      if (extendChain(this.chain, proof)) this.present.onLearned(this.chain.epochs.at(-1)!);
       yield;
     }
   }

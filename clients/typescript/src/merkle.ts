@@ -3,7 +3,8 @@ import type { Chain } from "./chain.js";
 import { join } from "./codec.js";
 import { hash } from "./crypto.js";
 import { ensure } from "./errors.js";
-import { AccountPage, Transfer, type BalanceProof, type Excerpt, type Hash, type Receipt } from "./formats.js";
+import { AccountPage, Transfer, type BalanceProof, type Excerpt, type Hash } from "./formats.js";
+import type { HistoryPath, Receipt } from "./formats.js";
 import type { Steps } from "./steps.js";
 
 const ZERO = "00".repeat(32);
@@ -13,10 +14,10 @@ const PAGE_STEP = 16;
 export const leaf = (transfer: Transfer): Hash => hash(join([Uint8Array.of(0), Transfer.bytes(transfer)]));
 const node = (left: Hash, right: Hash): Hash => hash(hexToBytes(`01${left}${right}`));
 
-/** The tree of `transfers`, from its leaves up to its root. */
-export function* growLevels(transfers: Transfer[]): Steps<Hash[][]> {
+/** The tree of `items`, from its leaves up to its root. */
+export function* growLevels<T>(items: T[], leafOf: (item: T) => Hash): Steps<Hash[][]> {
   const levels: Hash[][] = [[]];
-  for (const transfer of transfers) yield void levels[0]!.push(leaf(transfer));
+  for (const item of items) yield void levels[0]!.push(leafOf(item));
   for (let below = levels[0]!; below.length > 1; below = levels.at(-1)!) {
     const level: Hash[] = [];
     for (let at = 0; at < below.length; at += 2) yield void level.push(node(below[at]!, below[at + 1] ?? ZERO));
@@ -30,15 +31,16 @@ export const pathIn = (levels: Hash[][], index: number): Hash[] =>
 
 /** The root of `transfers`, and the path of the one at `index`. */
 export function* growTree(transfers: Transfer[], index = 0): Steps<{ root: Hash; path: Hash[] }> {
-  const levels = yield* growLevels(transfers);
+  const levels = yield* growLevels(transfers, leaf);
   return { root: levels.at(-1)![0] ?? ZERO, path: pathIn(levels, index) };
 }
 
 /** The root that `path` leads to from leaf `index` of `width`, if the index and the path fit such a tree. */
 function climb(start: Hash, index: number, width: number, path: Hash[], parent = node): Hash | undefined {
-  if (index >= width || path.length !== 32 - Math.clz32(width - 1)) return undefined;
+  // A history can be too wide for the operators on bits.
+  if (index < 0 || index >= width || path.length !== (width > 1 ? (width - 1).toString(2).length : 0)) return undefined;
   const step = (below: Hash, sibling: Hash, level: number) =>
-    (index >>> level) & 1 ? parent(sibling, below) : parent(below, sibling);
+    Math.floor(index / 2 ** level) % 2 ? parent(sibling, below) : parent(below, sibling);
   return path.reduce(step, start);
 }
 
@@ -56,6 +58,23 @@ export function checkInclusion(
   const root = climb(leaf(transfer), index, header.transfers, path, parent);
   ensure(root === header.root, "NotIncluded", "the path does not lead to the block's root");
   chain.checkCouldHold(header, transfer.payment);
+}
+
+export const historyLeaf = (blockHash: Hash): Hash => hash(hexToBytes(`00${blockHash}`));
+
+/** Checks that a block is the one at `height`, by the root of history in a later change. */
+export function checkHistory(chain: Chain, { block, epoch: number, path }: HistoryPath, height: number): void {
+  chain.checkNoRival();
+  const epoch = chain.epochs[number];
+  ensure(
+    epoch,
+    "UnknownEpoch",
+    "the path is to a later epoch than is known here; add the chain's epochs, and try again",
+  );
+  const history = epoch.proof?.change.history;
+  const root =
+    history && history.blocks <= epoch.firstHeight && climb(historyLeaf(block.hash), height - 1, history.blocks, path);
+  ensure(root && root === history.root, "NotInHistory", "the path does not lead to the root of history");
 }
 
 export function checkPage({ page, index, path, snapshot: { manifest } }: BalanceProof): void {

@@ -33,11 +33,15 @@ export function moneyAfter(present: Money, settings: Parameter[]): Money {
   return next;
 }
 
-/** Judges `settings`, all but their consents. */
+/** It holds under any protocol, for amounts are shown by it. */
+export function checkCurrency(present: Money, settings: Parameter[], check: Check): void {
+  ensure(!present.currency || !settings.some((it) => "currency" in it), check, "currency is set for good");
+}
+
+/** Judges the other `settings`, all but their consents. */
 export function checkMoney(present: Money, settings: Parameter[], check: Check): void {
   const rule = (holds: unknown, detail: string) => ensure(holds, check, detail);
-  for (const name of ["max_fee", "currency"])
-    rule(!(name in present && settings.some((it) => name in it)), `${name} is set for good`);
+  rule(!present.max_fee || !settings.some((it) => "max_fee" in it), "max_fee is set for good");
   const next = moneyAfter(present, settings);
   const { fee, fee_account, max_fee = "0", issuer, max_supply, max_accounts } = next;
   const least = BigInt(next.least_balance);

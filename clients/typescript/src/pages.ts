@@ -1,27 +1,24 @@
 // Asks followers for the pages of a statement. It holds no stream, for a browser has only six connections to a host.
 
-import { items } from "./codec.js";
+import { items, readObject } from "./codec.js";
 import type { Crowd } from "./crowd.js";
 import { sleep } from "./deadline.js";
 import { hasCode, Invalid, Problem, Unanswered } from "./errors.js";
 import type { Api } from "./http.js";
 import { blocksPassed, checkStatement, lastTouched, lastWhole, type Statement } from "./statement.js";
-import type { Outages } from "./objections.js";
 import { inTurns } from "./steps.js";
-import { ABRIDGED, type Stretches } from "./stretches.js";
+import { ABRIDGED } from "./stretches.js";
+import type { Ties } from "./ties.js";
 import { ensureReached, type Tip } from "./tip.js";
 
 /** An empty page that promises more is an answer only if it passes so many blocks, or its reader might never end. */
 const LEAST_STRIDE_BLOCKS = 256;
-const CROSS_CHECKS_AT_ONCE = 4;
 const NO_STATEMENTS = "keeps no statements, as validators do not; ask a node that runs `tidewater follow`";
 
 /** One account's pages. */
 export class Pages {
-  readonly #outages: Outages = new Map();
-
   constructor(
-    readonly stretches: Stretches,
+    readonly ties: Ties,
     readonly tip: Tip,
     readonly address: string,
   ) {}
@@ -110,19 +107,9 @@ export class Pages {
       });
     const transfers = items(page.transfers);
     if (transfers.length) await this.tip.refreshEpochs();
-    if (transfers.length) transfers.push(await this.stretches.completeReceipt(api, transfers.pop(), this.#outages));
-    const checked = await inTurns(
-      checkStatement(this.tip.chain, this.address, from, { ...page, transfers }),
-      api.signal,
-    );
-    const blocks = new Map(
-      checked.transfers.map(({ block }) => [this.tip.chain.blockId(block.header).hash, block]),
-    ).values();
-    const crossCheck = async () => {
-      for (const block of blocks) await this.stretches.crossCheck(api, block, this.#outages);
-    };
-    await Promise.all(Array.from({ length: CROSS_CHECKS_AT_ONCE }, crossCheck));
-    return checked;
+    if (transfers.length) transfers.push(await this.ties.completeReceipt(api, transfers.pop()));
+    for (const receipt of transfers.slice(0, -1)) await this.ties.tie(api, readObject(receipt).block);
+    return inTurns(checkStatement(this.ties, this.address, from, { ...page, transfers }), api.signal);
   }
 
   /**

@@ -7,7 +7,7 @@ import { Committee, indexesIn, MAX_VALIDATORS } from "./committee.js";
 import { edVerify, hash } from "./crypto.js";
 import { ensure } from "./errors.js";
 import { Hash, Proposal, type ApprovedProposal, type Entry, type Parameter } from "./formats.js";
-import { checkMoney, moneyAfter, type Money } from "./money.js";
+import { checkCurrency, checkMoney, moneyAfter, type Money } from "./money.js";
 import { checkParametersExist, isKnown, nameOf, neededFor } from "./protocol.js";
 
 const MAX_PROPOSAL_BYTES = 128 << 10;
@@ -94,7 +94,7 @@ function parametersAfter(settings: Parameter[], present: EpochParameters): Epoch
   ensure(isKnown(needed), "NewProtocol", `the proposal needs protocol version ${needed}; upgrade this client`);
   ensure(protocol >= Math.max(2, present.protocol), "OldProtocol", "the protocol must be at least 2, and cannot fall");
   checkParametersExist(settings, protocol, "UnknownParameter");
-  const fits = (limit >= 250 && limit <= 100_000) || !isKnown(protocol);
+  const fits = limit >= 250 && limit <= 100_000;
   ensure(fits, "BlockLimit", "block_transfers must be from 250 to 100,000");
   return { protocol, block_transfers: limit };
 }
@@ -123,6 +123,7 @@ export function applyProposal(
   const committee = committeeAfter(proposal, epoch.committee, id);
   const settings = proposal.changes.flatMap((change) => ("set" in change ? change.set : []));
   const parameters = parametersAfter(settings, epoch.parameters);
+  checkCurrency(epoch.money, settings, "Money");
   if (isKnown(parameters.protocol)) checkMoneySettings(chain, proposal.previous, settings, epoch.money);
   return { committee, parameters, money: moneyAfter(epoch.money, settings) };
 }

@@ -4,6 +4,7 @@ import { checkChain, type Chain } from "./chain.js";
 import { bool, items, readObject, string, struct } from "./codec.js";
 import { ensure } from "./errors.js";
 import { Address, type Receipt } from "./formats.js";
+import { offline, type Verifier } from "./retirement.js";
 import { atOnce, type Steps } from "./steps.js";
 import { checkReceipt } from "./verify.js";
 
@@ -37,11 +38,11 @@ export const lastTouched = (position: string): number => Math.max(0, Number((ord
 /** How many blocks a page that was asked for at `from` has left behind. */
 export const blocksPassed = (from: string, { next }: Statement): bigint => (order(next) >> 32n) - (order(from) >> 32n);
 
-export function* checkStatement(chain: Chain, address: string, from: string, json: unknown): Steps<Statement> {
+export function* checkStatement(verifier: Verifier, address: string, from: string, json: unknown): Steps<Statement> {
   const [account, end, transfers] = [Address.read(address), PageEnd.read(json), [] as Receipt[]];
   let least = order(from);
   for (const unread of items(readObject(json).transfers)) {
-    const receipt = yield* checkReceipt(chain, unread);
+    const receipt = yield* checkReceipt(verifier, unread);
     const { sender, receiver } = receipt.transfer.payment;
     ensure(sender === account || receiver === account, "WrongTransfer", "a transfer is another account's");
     const place = order(`${receipt.block.header.height}.${receipt.index}`);
@@ -56,4 +57,4 @@ export function* checkStatement(chain: Chain, address: string, from: string, jso
 
 /** Checks that no transfer is false, another account's, or outside `from` to `next`. It cannot see one left out. */
 export const verifyStatement = (chain: Chain, address: string, from: string, json: unknown): Statement =>
-  atOnce(checkStatement(checkChain(chain), address, from, json));
+  atOnce(checkStatement(offline(checkChain(chain)), address, from, json));

@@ -3,15 +3,15 @@
 import { epochOf, type Chain } from "./chain.js";
 import { u64 } from "./codec.js";
 import { Deadline, sleep, Turns } from "./deadline.js";
-import { boundaryAfter } from "./epochs.js";
 import { ensure, hasCode, Problem } from "./errors.js";
 import type { Validators } from "./failover.js";
 import type { Header } from "./formats.js";
-import type { Api } from "./http.js";
+import type { Api, Json } from "./http.js";
 import type { Epochs } from "./learning.js";
-import { pauseAfter } from "./objections.js";
+import { bySignatures } from "./retirement.js";
 import { inTurns } from "./steps.js";
 import { ABRIDGED, gapIn } from "./stretches.js";
+import { EpochSurvey, MOST_TILL_WAIT_MS } from "./epoch-survey.js";
 import { checkProof } from "./verify.js";
 
 const VALIDITY_BLOCKS = 150;
@@ -19,8 +19,6 @@ const VALIDITY_BLOCKS = 150;
 const TILL_VALIDITY_MS = 4_800;
 /** However slow the blocks, a till's transfer meets a second leader. */
 const LEAST_TILL_BLOCKS = 8;
-/** A till that waited longer for silent nodes could not have its no within ten seconds. */
-const MOST_TILL_WAIT_MS = 3_600;
 /** A block that is dated within so many slots of our clock, either way, is current. */
 const CURRENT_SLOTS = 6;
 
@@ -50,14 +48,15 @@ export class Tip {
   readonly #headers = new Map<number, Header>();
   /** By URL, the highest block that it has proven for a statement, and the queue of those who need a higher one. */
   readonly #followers = new Map<string, { height: number; turns: Turns }>();
-  /** The last time that all nodes were asked for their epochs. */
-  #surveyed = { at: -Infinity, done: Promise.resolve(true) };
+  readonly #survey: EpochSurvey;
 
   constructor(
     readonly chain: Chain,
     readonly validators: Validators,
     readonly epochs: Epochs,
-  ) {}
+  ) {
+    this.#survey = new EpochSurvey(validators, epochs, (api) => this.status(api));
+  }
 
   /** The highest proven height. No answer to a call that begins now may be of a lower one. */
   get floor(): number {
@@ -76,34 +75,9 @@ export class Tip {
     if (header.height > (this.#headers.get(epoch)?.height ?? 0)) this.#headers.set(epoch, structuredClone(header));
   }
 
-  /**
-   * Comes before one node's proof is believed. One with retired keys would hide their retirement, so all are asked
-   * twice in the time that a change takes.
-   */
-  async refreshEpochs(): Promise<void> {
-    const intervalMs = (boundaryAfter(this.chain, 0) / 2) * this.chain.genesis.parameters.slot_ms;
-    if (this.validators.count > 1 && performance.now() - this.#surveyed.at > intervalMs) {
-      // Nobody waits for these answers, so a failure is not reported, and costs no node its place.
-      const done = this.validators.quietFork().survey(async (api, endIn) => {
-        const { objectionMs, options } = this.validators;
-        endIn(options.till ? Math.min(objectionMs, MOST_TILL_WAIT_MS) : objectionMs);
-        // One that is busy counts as slow.
-        for (;;) {
-          try {
-            const status = await api.request("/v1/status");
-            await this.epochs.onStatus(api, status);
-            // It may lack a change, and must not cut short the wait for those that have it.
-            if (status.healthy === false) throw new Problem("catching_up");
-            return;
-          } catch (error) {
-            if (!hasCode(error, ["busy"])) throw error;
-            await pauseAfter(error, this.validators, api.signal);
-          }
-        }
-      });
-      this.#surveyed = { at: performance.now(), done };
-    }
-    await this.#surveyed.done;
+  /** Comes before one node's proof is believed. */
+  refreshEpochs(): Promise<void> {
+    return this.#survey.ifDue();
   }
 
   /** The same for the receipt of a transfer that this call has sent, which a silent node must not keep until time is up. */
@@ -112,13 +86,27 @@ export class Tip {
     await Promise.race([this.refreshEpochs(), sleep(Infinity, half.signal)]).finally(() => half.abort());
   }
 
+  /** A node's status, once the epochs that it tells of are known, and proven to have begun if it says so. */
+  async status(api: Api): Promise<Json> {
+    const status = await api.request("/v1/status");
+    await this.#onStatus(api, status);
+    return status;
+  }
+
+  async #onStatus(api: Api, status: Json): Promise<void> {
+    await this.epochs.onStatus(api, status);
+    const [latest, { begun }] = [this.chain.epochs.at(-1)!, this.epochs.present];
+    const isNews = latest.committee.id !== begun.committee.id && Number(status.height) >= latest.firstHeight;
+    if (isNews && status.epoch === latest.number) await this.#prove(api, u64.read(status.height));
+  }
+
   /** An answer with no proof does not show which chain it is about. */
   async checkChain(api: Api): Promise<void> {
     const status = await api.request("/v1/status").catch((error) => {
       throw hasCode(error, ["not_found"]) ? new Problem("no_api", 0, "has no /v1/status; check the URL's path") : error;
     });
     if (status.chain_id !== this.chain.id) throw new Error("it serves another chain");
-    await this.epochs.onStatus(api, status);
+    await this.#onStatus(api, status);
   }
 
   /** On the node's word, no block that was final anywhere before this request is above the height that it gives. */
@@ -231,7 +219,7 @@ export class Tip {
       isMajority = await this.validators.survey(confirm, signal);
     }
     if (needsCurrent && !isCurrent) await this.validators.ask(confirm, signal);
-    if (isMajority || till) this.#surveyed.at = performance.now();
+    if (isMajority || till) this.#survey.onAnswered(this.floor);
     // A slow node may have shown a rival, or that a quick one's signers had retired.
     this.chain.checkNoRival();
     const kept = sightings.filter(({ height }) => height <= this.floor);
@@ -269,7 +257,8 @@ export class Tip {
     });
     await this.epochs.cover(api, proof);
     if (isNeedless()) return height;
-    const { header } = await inTurns(checkProof(this.chain, gapIn(proof)?.end ?? proof), api.signal);
+    // A height needs no tie: the keys that sign it are honest, or else their boundary has passed.
+    const { header } = await inTurns(checkProof(bySignatures(this.chain), gapIn(proof)?.end ?? proof), api.signal);
     ensure(header.height >= height, "WrongBlock", `this block is not at height ${height}`);
     this.note(header);
     return header.height;

@@ -7,7 +7,8 @@ import { hash } from "./crypto.js";
 import { ensure } from "./errors.js";
 import { Address, BalanceProof, Certificate, FinalityProof, Hash, Header, Manifest, Receipt } from "./formats.js";
 import { Transfer, Vote, type Aggregate, type Block, type BlockId, type Claim, type Finality } from "./formats.js";
-import { checkInclusion, checkPage, growTree } from "./merkle.js";
+import { checkHistory, checkInclusion, checkPage, growTree } from "./merkle.js";
+import { bySignatures, offline, type Verifier } from "./retirement.js";
 import { atOnce, type Steps } from "./steps.js";
 
 function requirements(claim: Claim): { percent: bigint; vote: Vote; fallback?: Vote } {
@@ -64,13 +65,16 @@ function checkCertificate(chain: Chain, certificate: Certificate): void {
   checkSigned(chain, slot, percent, [...part(certificate.votes, vote), ...part(certificate.fallback_votes, fallback)]);
 }
 
-export function claimedFinal(finality: Finality): { block: BlockId; certificates: Certificate[] } {
+/** A path has no certificates. */
+export type Claimed = { block: BlockId; certificates: Certificate[] };
+
+export function claimedFinal(finality: Finality): Claimed {
+  if ("history" in finality) return { block: finality.history.block, certificates: [] };
   if ("one_round" in finality) {
     const { claim } = finality.one_round;
     ensure("fast_final" in claim, "WrongCertificate", "one round takes a fast_final certificate");
     return { block: claim.fast_final, certificates: [finality.one_round] };
   }
-  ensure("two_rounds" in finality, "WrongCertificate", "a path is no certificate");
   const { notarization, finalization } = finality.two_rounds;
   const [first, second] = [notarization.claim, finalization.claim];
   const fit = "notar" in first && "final" in second && second.final === first.notar.slot;
@@ -80,6 +84,26 @@ export function claimedFinal(finality: Finality): { block: BlockId; certificates
 
 /** Reads all of a proof but its descendants. */
 export const outline = (json: unknown): FinalityProof => FinalityProof.read({ ...readObject(json), descendants: [] });
+
+/** The header that a proof's finality is about. */
+export const certifiedBy = ({ header, descendants }: FinalityProof): Header => descendants.at(-1) ?? header;
+
+/** The same for a proof that has not been read. */
+export function lastHeaderOf(json: unknown): Header {
+  const { header, descendants } = readObject(json);
+  return Header.read(items(descendants).at(-1) ?? header);
+}
+
+/** It comes after every other check, so that it is said only of what may be true. */
+function ensureBelieved(verifier: Verifier, certified: Header, finality?: unknown): void {
+  const detail =
+    "it is signed by a committee that has since retired, and nothing ties it to a later one, so it may be forged";
+  ensure(
+    verifier.believes(certified, finality),
+    "Untied",
+    `${detail}; ask a node for a new proof, as client.renew does`,
+  );
+}
 
 function linked(chain: Chain, header: Header, id: BlockId): Header {
   ensure(sameBlock(chain.blockId(header), id), "BrokenChain", "the headers do not lead to the certified block");
@@ -93,12 +117,25 @@ function parentOf(chain: Chain, child: Header, header: Header): Header {
   return linked(chain, header, child.parent);
 }
 
+export function* checkProof(verifier: Verifier, json: unknown): Steps<FinalityProof> {
+  const proof = yield* checkSignedProof(verifier.chain, json);
+  passDoor(verifier, proof, json);
+  return proof;
+}
+
+/** `proof` is what has been read of `json`. */
+function passDoor(verifier: Verifier, proof: FinalityProof, json: unknown): void {
+  if (!("history" in proof.finality)) ensureBelieved(verifier, certifiedBy(proof), readObject(json).finality);
+}
+
 /** From the certificates backwards, so that nothing is read or hashed beyond the first thing that is false. */
-export function* checkProof(chain: Chain, json: unknown): Steps<FinalityProof> {
+function* checkSignedProof(chain: Chain, json: unknown): Steps<FinalityProof> {
   const [proof, unread] = [outline(json), items(readObject(json).descendants)];
   const { block, certificates } = claimedFinal(proof.finality);
   const headerAt = (place: number) => (place < 0 ? proof.header : Header.read(unread[place]));
-  let header = linked(chain, headerAt(unread.length - 1), block);
+  let header = headerAt(unread.length - 1);
+  if ("history" in proof.finality) checkHistory(chain, proof.finality.history, header.height);
+  linked(chain, header, block);
   for (const certificate of certificates) verifyCertificate(chain, certificate);
   for (let place = unread.length - 1; place >= 0; place--) {
     proof.descendants.push(header);
@@ -120,15 +157,16 @@ export function* checkAncestors(chain: Chain, child: Header, unread: unknown[]):
 }
 
 /** Proves that the block `header` is final. */
-export const verifyProof = (chain: Chain, json: unknown): FinalityProof => atOnce(checkProof(checkChain(chain), json));
+export const verifyProof = (chain: Chain, json: unknown): FinalityProof =>
+  atOnce(checkProof(offline(checkChain(chain)), json));
 
-export function* checkReceipt(chain: Chain, json: unknown, awaitedId?: string): Steps<Receipt> {
-  const fields = readObject(json);
+export function* checkReceipt(verifier: Verifier, json: unknown, awaitedId?: string): Steps<Receipt> {
+  const [{ chain }, fields] = [verifier, readObject(json)];
   const receipt = Receipt.read({ ...fields, block: outline(fields.block) });
   const id = chain.transferId(receipt.transfer.payment);
   ensure(awaitedId === undefined || id === Hash.read(awaitedId), "WrongTransfer", `this receipt is for transfer ${id}`);
   checkInclusion(chain, receipt);
-  return { ...receipt, block: yield* checkProof(chain, fields.block) };
+  return { ...receipt, block: yield* checkProof(verifier, fields.block) };
 }
 
 /** In place of an id, for a payee who has none, and compares the payment with its invoice. */
@@ -136,7 +174,7 @@ export const ANY_TRANSFER = Symbol("any transfer");
 
 /**
  * Proves that a transfer is final. Without `awaitedId`, it is up to you to see that it is the right one.
- * Its height must be at least `notBefore`. Keys that were retired by then can forge no such receipt.
+ * Its height must be at least `notBefore`. If only retired keys vouch for it, the check is `Untied`: see `Client.renew`.
  * An argument that is given as `undefined` is refused, for a misspelt name must not turn its check off.
  */
 export function verifyReceipt(
@@ -147,32 +185,34 @@ export function verifyReceipt(
   checkChain(chain);
   const awaitedId = wanted.length > 0 && wanted[0] !== ANY_TRANSFER ? Hash.read(wanted[0]) : undefined;
   const notBefore = wanted.length > 1 ? u64.read(wanted[1]) : 0;
-  const receipt = atOnce(checkReceipt(chain, json, awaitedId));
+  const receipt = atOnce(checkReceipt(bySignatures(chain), json, awaitedId));
   ensure(receipt.block.header.height >= notBefore, "WrongBlock", `this receipt is before height ${notBefore}`);
+  passDoor(offline(chain), receipt.block, receipt.block);
   return receipt;
 }
 
-export function* checkBlock(chain: Chain, height: number, json: unknown): Steps<Block> {
-  const fields = readObject(json);
+export function* checkBlock(verifier: Verifier, height: number, json: unknown): Steps<Block> {
+  const [{ chain }, fields] = [verifier, readObject(json)];
   ensure(outline(fields.proof).header.height === height, "WrongBlock", `this block is not at height ${height}`);
-  const [proof, unread] = [yield* checkProof(chain, fields.proof), items(fields.transfers)];
+  const [proof, unread] = [yield* checkSignedProof(chain, fields.proof), items(fields.transfers)];
   const rule = (holds: boolean) => ensure(holds, "WrongBlock", "these are not the header's transfers");
   rule(unread.length === proof.header.transfers);
   const transfers: Transfer[] = [];
   for (const transfer of unread) yield void transfers.push(Transfer.read(transfer));
   rule((yield* growTree(transfers)).root === proof.header.root);
   for (const { payment } of transfers) chain.checkCouldHold(proof.header, payment);
+  passDoor(verifier, proof, fields.proof);
   return { proof, transfers };
 }
 
 /** Proves that these are all the transfers of the final block at `height`. */
 export const verifyBlock = (chain: Chain, height: number, json: unknown): Block =>
-  atOnce(checkBlock(checkChain(chain), u64.read(height), json));
+  atOnce(checkBlock(offline(checkChain(chain)), u64.read(height), json));
 
 export type SlotOutcome = { status: "final" | "skipped"; proof: FinalityProof };
 
-export function* checkSlot(chain: Chain, slot: number, json: unknown): Steps<SlotOutcome> {
-  const proof = yield* checkProof(chain, json);
+export function* checkSlot(verifier: Verifier, slot: number, json: unknown): Steps<SlotOutcome> {
+  const proof = yield* checkProof(verifier, json);
   const { header } = proof;
   if (slot === header.slot) return { status: "final", proof };
   ensure(header.parent.slot < slot && slot < header.slot, "WrongSlot", `this proof does not decide slot ${slot}`);
@@ -181,14 +221,16 @@ export function* checkSlot(chain: Chain, slot: number, json: unknown): Steps<Slo
 
 /** Works out a slot's irrevocable outcome from a proof. */
 export const verifySlot = (chain: Chain, slot: number, json: unknown): SlotOutcome =>
-  atOnce(checkSlot(checkChain(chain), u64.read(slot), json));
+  atOnce(checkSlot(offline(checkChain(chain)), u64.read(slot), json));
 
 export type ProvenBalance = { balance: bigint; height: number; proof: BalanceProof };
 
 /** Proves what `address` held at the `height` of a snapshot. It is up to you to see that this is recent enough. */
-export function verifyBalance(chain: Chain, address: string, json: unknown): ProvenBalance {
-  checkChain(chain);
-  const [wanted, proof] = [Address.read(address), BalanceProof.read(json)];
+export const verifyBalance = (chain: Chain, address: string, json: unknown): ProvenBalance =>
+  checkBalance(offline(checkChain(chain)), address, json);
+
+export function checkBalance(verifier: Verifier, address: string, json: unknown): ProvenBalance {
+  const [{ chain }, wanted, proof] = [verifier, Address.read(address), BalanceProof.read(json)];
   const { accounts, next } = proof.page;
   checkPage(proof);
   // Hex sorts as its bytes do. Addresses do not.
@@ -204,6 +246,7 @@ export function verifyBalance(chain: Chain, address: string, json: unknown): Pro
   const [{ slot }, digest] = [manifest.header, hash(chain.message("snapshot", Manifest.bytes(manifest)))];
   chain.checkPlace(manifest.header);
   checkSigned(chain, slot, 60n, [[attested, chain.message("attestation", Hash.bytes(digest), slot)]]);
+  ensureBelieved(verifier, manifest.header);
   const balance = BigInt(accounts.find((account) => account.address === wanted)?.balance ?? 0);
   return { balance, height: manifest.header.height, proof };
 }

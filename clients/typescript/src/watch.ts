@@ -6,9 +6,9 @@ import { Address, Hash, Included, type Receipt } from "./formats.js";
 import type { Api, Json } from "./http.js";
 import { checkInclusion, sharedNodes } from "./merkle.js";
 import { blocksPassed, order, type Statement } from "./statement.js";
-import type { Outages } from "./objections.js";
 import { inTurns, type Steps } from "./steps.js";
-import { ABRIDGED, type Stretches } from "./stretches.js";
+import { ABRIDGED } from "./stretches.js";
+import type { Ties } from "./ties.js";
 import type { Tip } from "./tip.js";
 import { checkProof } from "./verify.js";
 
@@ -35,10 +35,9 @@ export class Watchlist {
   readonly #ids = new Map<string, Hash>();
   /** How the backlog has come lately. */
   #pace = { blocks: 0, waitedMs: 0 };
-  readonly #outages: Outages = new Map();
 
   constructor(
-    readonly stretches: Stretches,
+    readonly ties: Ties,
     readonly tip: Tip,
     readonly addresses: ReadonlySet<Address>,
   ) {}
@@ -51,7 +50,7 @@ export class Watchlist {
       const page = await this.#fetch(api.sparing().inBackground(), from);
       const waitedMs = performance.now() - began;
       await this.tip.refreshEpochs();
-      const block = await this.stretches.complete(api, page.block, this.#outages);
+      const block = await this.ties.complete(api, page.block);
       const checked = await inTurns(this.#check(from, { ...page, block }), api.signal);
       return { checked, waitedMs, url: api.url };
     };
@@ -95,7 +94,7 @@ export class Watchlist {
   }
 
   *#check(from: string, page: Json): Steps<Statement> {
-    const [block, end] = [yield* checkProof(this.tip.chain, page.block), PageEnd.read(page)];
+    const [block, end] = [yield* checkProof(this.ties, page.block), PageEnd.read(page)];
     const [{ header }, transfers, nodes] = [block, [] as Receipt[], sharedNodes()];
     let least = order(from);
     for (const unread of items(page.transfers)) {

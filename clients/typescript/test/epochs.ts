@@ -8,11 +8,18 @@ import { Account, Chain, epochsFile, extendChain, Invalid, readEpochs, verifyBal
 import { verifyBlock, verifyEvidence, verifyProof, verifyReceipt } from "../src/index.js";
 import { leaf } from "../src/merkle.js";
 import { applyProposal } from "../src/proposal.js";
+import { certifiedBy } from "../src/verify.js";
 import { cases, equal, fails, type Suite } from "./expect.js";
 import { everyone, fastFinal, signAs } from "./secrets.js";
 
 /** The first slot of epoch 1. */
 const LATER = 10_000_000_001;
+
+/** Epoch 1 retires the founders, so offline a proof that is valid by their signatures alone is untied. */
+function offline(vector: any, known: number, proof: any): unknown {
+  const isUntied = vector.valid && known > 1 && certifiedBy(proof).slot < LATER;
+  return isUntied ? { ...vector, valid: false, error: "Untied" } : vector;
+}
 
 export function epochSuite(vectors: any): Suite {
   const { epochs } = vectors;
@@ -64,12 +71,16 @@ export function epochSuite(vectors: any): Suite {
         allOrNothing(knowing(known), (chain) => equal(extendChain(chain, proof), true)),
       ),
     "proofs across epochs": () =>
-      cases(vectors.epoch_proofs, ({ known, proof }) => void verifyProof(knowing(known), proof)),
+      cases(
+        vectors.epoch_proofs.map((it: any) => offline(it, it.input.known, it.input.proof)),
+        ({ known, proof }) => void verifyProof(knowing(known), proof),
+      ),
     async "receipts and blocks of retired keys"() {
       const chain = knowing(2);
-      await cases(vectors.epoch_receipts, (input) => void verifyReceipt(chain, input));
+      const receipts = vectors.epoch_receipts.map((it: any) => offline(it, 2, it.input.block));
+      await cases(receipts, (input) => void verifyReceipt(chain, input));
       await cases(
-        vectors.epoch_receipts,
+        receipts,
         ({ block, transfer }) => void verifyBlock(chain, block.header.height, { proof: block, transfers: [transfer] }),
       );
     },
@@ -79,8 +90,10 @@ export function epochSuite(vectors: any): Suite {
         () => verifyReceipt(chain, vectors.receipts[0].input),
         () => verifyBalance(chain, address, proof),
         () => verifyEvidence(chain, vectors.evidence.find((it: any) => it.valid).input),
+        () => verifyProof(chain, proofOf(chain, { slot: LATER, height: epochs[1].first_height })),
       ];
-      for (const check of checks) check();
+      for (const check of checks.slice(0, 2)) await fails(check, "Untied");
+      for (const check of checks.slice(2)) check();
       await fails(() => readEpochs(chain, hexToBytes(vectors.rival_epochs_file)), "Rival");
       for (const check of checks) await fails(check, "Rival");
     },
@@ -154,7 +167,7 @@ export function epochSuite(vectors: any): Suite {
         ];
       };
       const latest = last + chain.genesis.parameters.replay_window - 1;
-      for (const check of checks(latest)) check();
+      for (const check of checks(latest)) await fails(check, "Untied");
       for (const check of checks(latest + 1)) await fails(check, "WrongEpoch");
     },
     async "a snapshot is attested by its slot's committee, at a height of that epoch"() {

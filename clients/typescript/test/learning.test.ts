@@ -4,9 +4,8 @@ import assert from "node:assert/strict";
 import { test, type TestContext } from "node:test";
 import { setTimeout } from "node:timers/promises";
 import { ANY_TRANSFER, Chain, Client, extendChain, readEpochs, verifyReceipt, type Options } from "../src/index.js";
-import type { Header, Receipt } from "../src/formats.js";
-import { readVectors, serve } from "./harness.js";
-import { balancer, DATE_MS, dead, frozen, nodeAt, PAID_AT, receipt, shop, transfer, type Node } from "./nodes.js";
+import { readVectors } from "./harness.js";
+import { balancer, DATE_MS, frozen, nodeAt, PAID_AT, receipt, shop, transfer, type Node } from "./nodes.js";
 import { fastFinal } from "./secrets.js";
 
 const vectors = await readVectors();
@@ -137,28 +136,6 @@ test("no fee is quoted by the epochs of a node that is far behind another at its
   assert.equal(await (await strict(context, [nodeAt(1_100)]))[0].fee(), 0n);
 });
 
-/** A chain with a new committee, and a node that has another block in place of `receipt`'s. */
-function contradicted() {
-  const chain = fresh();
-  extendChain(chain, proofs[0]);
-  const header = { ...receipt.block.header, root: "07".repeat(32) };
-  const proof = { header, descendants: [], finality: fastFinal(chain, chain.blockId(header)) };
-  const unpaid: Node = () => [200, { chain_id: chain.id, height: PAID_AT, status: "unknown", proof }];
-  return { chain, unpaid };
-}
-
-test("retired keys forge no receipt of their own time for a client that has other nodes", async (context) => {
-  const { chain, unpaid } = contradicted();
-  for (const [others, expected] of [
-    [unpaid, undefined],
-    [nodeAt(PAID_AT), receipt],
-  ] as const) {
-    const urls = await Promise.all([nodeAt(PAID_AT), others, others].map((node) => balancer(context, [node])));
-    const client = new Client(chain, urls, { patienceMs: 60_000 });
-    assert.deepEqual(await client.receipt(chain.transferId(receipt.transfer.payment)), expected);
-  }
-});
-
 test("no fee is quoted while a change that a status tells of has not come", async (context) => {
   const mixed: Node = (url, request) => {
     if (url.pathname === "/v1/epochs") return [200, { proofs: [], more: false }];
@@ -170,7 +147,6 @@ test("no fee is quoted while a change that a status tells of has not come", asyn
   await assert.rejects(client.fee(signal), { code: "catching_up" });
 });
 
-const id = fresh().transferId(transfer.payment);
 const busy: Node = () => [429, { code: "busy" }];
 const besideForger = (context: TestContext, other: () => Node) =>
   Promise.all([nodeAt(PAID_AT), other(), other()].map((node) => balancer(context, [node])));
@@ -179,39 +155,11 @@ const atFirst =
   (url, request) =>
     (times-- > 0 ? first : later)(url, request);
 
-test("a node that fails for a moment still contradicts a forged receipt", async (context) => {
-  const { chain, unpaid } = contradicted();
-  for (const failing of [busy, dead]) {
-    const urls = await besideForger(context, () => atFirst(7, failing, unpaid));
-    assert.equal(await new Client(chain, urls, { patienceMs: 60_000 }).receipt(id), undefined);
-  }
-});
-
-test("nodes that stay busy, or whose proxies do, do not leave the word to a forger", async (context) => {
-  const refuses = async (node: Node) => {
-    const [end, urls] = [new AbortController(), await besideForger(context, () => atFirst(1, nodeAt(1), node))];
-    const onFailure = (url: string, failure: Error) => url === urls[0] && end.abort(failure);
-    const client = new Client(contradicted().chain, urls, { patienceMs: 2_000, onFailure });
-    await assert.rejects(client.receipt(id, end.signal), /too busy/);
-  };
-  await Promise.all([refuses(busy), refuses(() => [429, {}])]);
-});
-
 test("a node that is busy for a moment still shows that keys have retired", async (context) => {
   const [end, urls] = [new AbortController(), await besideForger(context, () => atFirst(2, busy, honest))];
   const client = new Client(fresh(), urls, { patienceMs: 60_000, onFailure: () => end.abort() });
   await client.slot(PAID_AT, end.signal).catch(() => {});
   assert.equal(client.chain.epochs.length, vectors.epochs.length);
-});
-
-test("a node that was silent once is heard about the next receipt", async (context) => {
-  const { chain, unpaid } = contradicted();
-  let other = frozen;
-  const node: Node = (url, request) => (url.pathname.includes("/blocks") ? other : unpaid)(url, request);
-  const client = new Client(chain, await besideForger(context, () => node), { patienceMs: 2_000 });
-  assert.deepEqual(await client.receipt(id), receipt, "with no other answer, nobody can tell");
-  other = unpaid;
-  assert.equal(await client.receipt(id), undefined);
 });
 
 test("a silent node does not keep a receipt back until its call has timed out", async (context) => {
@@ -230,38 +178,4 @@ test("a second client of one chain does not move the kept hash back", async (con
   await till.height();
   assert.equal((await office.slot(1e10 + 1))?.status, "final");
   assert.deepEqual(kept, [trustedHash]);
-});
-
-/** Looks `paid` up at a node that has these `headers`, from height 1 on, and at one that is busy. */
-async function besideBusy(context: TestContext, chain: Chain, paid: Receipt, headers: Header[]) {
-  const proof = headers.length ? certified(chain, headers.at(-1)!) : undefined;
-  const source = await serve(context, ({ url }, response) => {
-    const from = Number(new URL(url!, "http://node").searchParams.get("from"));
-    const status = { status: "final", receipt: paid, proof };
-    const lines = from ? headers.slice(from - 1).map((header) => ({ proof: { header } })) : [status];
-    response.setHeader("content-type", "application/x-ndjson").end(lines.map((it) => JSON.stringify(it)).join("\n"));
-  });
-  const end = new AbortController();
-  const onFailure = (url: string, failure: Error) => url === source && end.abort(failure);
-  const client = new Client(chain, [source, await balancer(context, [busy])], { patienceMs: 2_000, onFailure });
-  return client.receipt(id, end.signal);
-}
-
-function certified(chain: Chain, header: Header) {
-  return { header, descendants: [], finality: fastFinal(chain, chain.blockId(header)) };
-}
-
-test("beside a busy node, hashes tell a true receipt of an earlier committee from a forged one", async (context) => {
-  const { chain } = contradicted();
-  const [headers, top] = [[{ ...receipt.block.header, height: 1, slot: 1 }], chain.epochs[1]!.firstHeight];
-  for (let height = 2; height <= top; height++) {
-    const parent = chain.blockId(headers.at(-1)!);
-    headers.push({ ...headers[0]!, height, slot: height < top ? height : 1e10 + 1, parent });
-  }
-  const paid = { ...receipt, block: certified(chain, headers[PAID_AT - 1]!) };
-  const [found] = await Promise.all([
-    besideBusy(context, chain, paid, headers),
-    assert.rejects(besideBusy(context, chain, receipt, headers), /retired keys/),
-  ]);
-  assert.deepEqual(found, paid);
 });

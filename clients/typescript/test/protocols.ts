@@ -27,8 +27,8 @@ export function protocolSuite(vectors: any): Suite {
           "",
         );
       equal(apply({ protocol: 3 }).parameters.protocol, 3);
-      const later = apply({ protocol: 4 }, { proofs: 3 }, extension("a"), { block_transfers: 200_000 }, { fee: "7" });
-      equal([later.parameters, later.money.fee], [{ protocol: 4, block_transfers: 200_000 }, "7"]);
+      const later = apply({ protocol: 4 }, { proofs: 3 }, extension("a"), { fee: "7" });
+      equal([later.parameters, later.money.fee], [{ protocol: 4, block_transfers: 24_000 }, "7"]);
       await fails(() => apply({ protocol: 4 }), "NewProtocol");
       await fails(() => apply({ protocol: 3 }, extension("a")), "UnknownParameter");
       await fails(() => apply({ protocol: 4 }, { proofs: 3 }, extension("a"), extension("a")), "Conflict");

@@ -1,0 +1,163 @@
+// The one door for the blocks that nodes send. One that only retired keys have certified passes once hashes tie it to
+// the present: a path to a root of history, or else the headers up to a later committee's block.
+
+import { Ancestry } from "./ancestry.js";
+import { sameBlock, type Chain, type Epoch } from "./chain.js";
+import { readObject } from "./codec.js";
+import { Deadline } from "./deadline.js";
+import { ensure, Invalid, Problem, Unanswered } from "./errors.js";
+import type { Question } from "./failover.js";
+import { FinalityProof, type BlockId, type Header } from "./formats.js";
+import type { Api } from "./http.js";
+import type { Present } from "./present.js";
+import { bySignatures, isRetiredBy, offline, type Verifier } from "./retirement.js";
+import { inTurns } from "./steps.js";
+import { ABRIDGED, type Stretches } from "./stretches.js";
+import { certifiedBy, checkProof, lastHeaderOf, outline } from "./verify.js";
+
+/** A receipt that is looked up is given so many headers at most, which is 1.8 MB. `renew` has no limit. */
+const MOST_UNASKED_HEADERS = 4096;
+
+const UNTIED = "has a block of a retired committee, and no node has tied it to a later one yet";
+
+const ensureSame = (chain: Chain, header: Header, found: BlockId) =>
+  ensure(
+    sameBlock(chain.blockId(header), found),
+    "NotInHistory",
+    "the chain has another block at that height: retired keys have forged this one",
+  );
+
+export class Ties implements Verifier {
+  readonly chain: Chain;
+  /** The JSON of the certificates whose blocks are tied, for as long as a caller holds it. */
+  readonly #tied = new WeakSet<object>();
+  /** By the height of their tops. */
+  readonly #ancestries = new Map<number, Ancestry>();
+
+  constructor(readonly stretches: Stretches) {
+    this.chain = stretches.chain;
+  }
+
+  get #present(): Present {
+    return this.stretches.epochs.present;
+  }
+
+  believes({ slot }: Header, finality?: unknown): boolean {
+    return this.#tied.has(finality as object) || !isRetiredBy(this.chain.epochAt(slot), this.#present.epoch);
+  }
+
+  /** Makes the `proof` that `api` sent whole, and ties it. The caller must still check it, with this as the verifier. */
+  async complete(api: Api, proof: unknown): Promise<unknown> {
+    const whole = await this.stretches.complete(api, proof);
+    await this.tie(api, whole);
+    return whole;
+  }
+
+  /** Likewise for a receipt. */
+  async completeReceipt(api: Api, receipt: unknown): Promise<unknown> {
+    const fields = readObject(receipt);
+    return { ...fields, block: await this.complete(api, fields.block) };
+  }
+
+  /** The unchecked block at `height`, with such a proof. */
+  async block(api: Api, height: number): Promise<unknown> {
+    const answer = await api.sparing().request(`/v1/blocks/${height}?${ABRIDGED}`);
+    return { ...answer, proof: await this.complete(api, answer.proof) };
+  }
+
+  /** Ties the block that an unchecked `proof` has certificates for, if it needs that. */
+  async tie(source: Api, proof: unknown): Promise<void> {
+    const [certified, { finality }, present] = [lastHeaderOf(proof), readObject(proof), this.#present.epoch];
+    if ("history" in readObject(finality) || this.believes(certified, finality)) return;
+    // Only a holder of keys can make us look.
+    await inTurns(
+      checkProof(bySignatures(this.chain), { header: certified, descendants: [], finality }),
+      source.signal,
+    );
+    const { height } = certified;
+    const find = async (api: Api) =>
+      this.#isUnderRoot(height)
+        ? this.chain.blockId((await this.#path(api, height)).header)
+        : (await this.#ancestry(api, height, present)).find(api, height);
+    const found = await this.#askOnce(find, source.url, source.signal).catch((error) => {
+      throw error instanceof Unanswered ? new Problem("untied", 0, UNTIED) : error;
+    });
+    ensureSame(this.chain, certified, found);
+    this.#tied.add(finality as object);
+  }
+
+  /** A checked `proof` that passes offline too, if that takes little. */
+  async renewIfShort(source: Api, proof: FinalityProof): Promise<FinalityProof> {
+    if (passesOffline(this.chain, proof)) return proof;
+    const top = this.renewableFrom(proof.header);
+    if (top > this.#present.begun.firstHeight || top - proof.header.height > MOST_UNASKED_HEADERS) return proof;
+    // It is proven already, so a node that cannot help must not keep it back.
+    const wait = new Deadline(this.stretches.validators.objectionMs, source.signal);
+    try {
+      return await this.renew(proof.header, source.url, wait.signal);
+    } catch (error) {
+      if (error instanceof Invalid) throw error;
+      return proof;
+    } finally {
+      wait.abort();
+    }
+  }
+
+  /** The height that the chain must have reached for `renew`. */
+  renewableFrom({ height }: Header): number {
+    return this.#isUnderRoot(height) ? 0 : this.#topAbove(height, this.chain.epochs.at(-1)!);
+  }
+
+  /** A proof of `header` that passes offline. */
+  async renew(header: Header, first?: string, signal?: AbortSignal): Promise<FinalityProof> {
+    const [{ height }, latest] = [header, this.chain.epochs.at(-1)!];
+    const prove = async (api: Api) =>
+      this.#isUnderRoot(height)
+        ? this.#path(api, height)
+        : (await this.#ancestry(api, height, latest)).prove(api, height);
+    const renewed = await this.#askOnce(prove, first, signal);
+    ensureSame(this.chain, header, this.chain.blockId(renewed.header));
+    // The caller may change it, and an ancestry shares its headers.
+    return FinalityProof.read(renewed);
+  }
+
+  /** A tie proves itself, so any node may give it. It fails once each has, which is no sign of a lie. */
+  #askOnce<T>(question: Question<T>, first?: string, signal?: AbortSignal): Promise<T> {
+    const refusing = (api: Api) =>
+      question(api).catch((error: Error) => {
+        throw new Problem("not_found", 0, `cannot tie the block to a later committee yet: ${error.message}`);
+      });
+    return this.stretches.validators.quietFork(first).ask(refusing, signal);
+  }
+
+  #isUnderRoot(height: number): boolean {
+    return this.chain.epochs.some(({ proof }) => height <= (proof?.change.history?.blocks ?? -1));
+  }
+
+  async #path(api: Api, height: number): Promise<FinalityProof> {
+    const unread = await api.request(`/v1/history/${height}`);
+    const { header, finality } = outline(unread);
+    ensure(header.height === height && "history" in finality, "WrongBlock", `this is no path for height ${height}`);
+    return inTurns(checkProof(offline(this.chain), { header, descendants: [], finality }));
+  }
+
+  /** The first height of the first epoch after `height` that `present` does not retire. */
+  #topAbove(height: number, present: Epoch): number {
+    return (this.chain.epochs.find((it) => it.firstHeight > height && !isRetiredBy(it, present)) ?? present)
+      .firstHeight;
+  }
+
+  async #ancestry(api: Api, height: number, present: Epoch): Promise<Ancestry> {
+    const top = this.#topAbove(height, present);
+    const believes = ({ slot }: Header) => !isRetiredBy(this.chain.epochAt(slot), present);
+    const known = this.#ancestries.get(top);
+    if (known && believes(certifiedBy(known.top))) return known;
+    const proof = await this.stretches.fetch(api, top, { chain: this.chain, believes });
+    this.stretches.epochs.note(proof.header);
+    return this.#ancestries.set(top, new Ancestry(this.chain, proof)).get(top)!;
+  }
+}
+
+/** Whether a checked `proof` needs no renewal. */
+export const passesOffline = (chain: Chain, proof: FinalityProof): boolean =>
+  "history" in proof.finality || offline(chain).believes(certifiedBy(proof));

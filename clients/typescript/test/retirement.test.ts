@@ -1,0 +1,224 @@
+// What the signatures of a committee prove once it has been replaced, and what takes their place.
+
+import assert from "node:assert/strict";
+import { test, type TestContext } from "node:test";
+import { Client, epochsFile, extendChain, readEpochs, verifyBlock, verifyProof, verifyReceipt } from "../src/index.js";
+import { verifySlot, verifyStatement, type Chain, type Options, type Receipt } from "../src/index.js";
+import { ANNOUNCED_AT, replaced, type Conduct } from "./replaced.js";
+
+const UNTIED = { check: "Untied" };
+const WORLDS = {
+  "under a root of history": replaced(3, 20),
+  "between an announcement and its boundary": replaced(3, ANNOUNCED_AT + 10),
+  "of protocol 2": replaced(2, 20),
+};
+const rooted = WORLDS["under a root of history"];
+const busy: Conduct = { refuse: () => [429, "busy"] };
+const down: Conduct = { refuse: () => [502, "down"] };
+const idOf = ({ transfer }: Receipt) => rooted.fresh().transferId(transfer.payment);
+
+/** Each way to read the block of a receipt. */
+function readsOf({
+  transfer,
+  block: { header },
+}: Receipt): Record<string, (client: Client, signal: AbortSignal) => Promise<unknown>> {
+  const shop = transfer.payment.receiver;
+  return {
+    submit: async (client, signal) => (await client.submit(transfer, signal)).block.header,
+    async submitMany(client, signal) {
+      const { value } = await client.submitMany([transfer], signal).next();
+      return value!.receipt!.block.header;
+    },
+    receipt: async (client, signal) =>
+      (await client.receipt(client.chain.transferId(transfer.payment), signal))?.block.header,
+    block: async (client, signal) => (await client.block(header.height, signal))?.proof.header,
+    slot: async (client, signal) => (await client.slot(header.slot, signal))?.proof.header,
+    statement: async (client, signal) => (await client.statement(shop, "1", signal)).transfers[0]!.block.header,
+    watch: async (client, signal) => (await client.watch([shop], "1", signal).next()).value.transfers[0]!.block.header,
+  };
+}
+
+/** A client whose calls end with the first failure of its first node. */
+async function strict(
+  context: TestContext,
+  world: typeof rooted,
+  chain: Chain,
+  conducts: Conduct[],
+  options: Options = {},
+) {
+  const [urls, end] = [await Promise.all(conducts.map((it) => world.node(context, it))), new AbortController()];
+  const onFailure = (url: string, failure: Error) => url === urls[0] && end.abort(failure);
+  return [new Client(chain, urls, { patienceMs: 60_000, onFailure, ...options }), end.signal] as const;
+}
+
+test("offline, neither a true nor a forged receipt of retired keys is valid", () => {
+  for (const receipt of [rooted.receipt, rooted.forged]) {
+    const [chain, { block, transfer }] = [rooted.knowing(), receipt];
+    verifyReceipt(rooted.fresh(), receipt);
+    assert.throws(() => verifyReceipt(chain, receipt), { ...UNTIED, message: /client\.renew/ });
+    assert.throws(() => verifyProof(chain, block), UNTIED);
+    assert.throws(() => verifySlot(chain, block.header.slot, block), UNTIED);
+    assert.throws(() => verifyBlock(chain, block.header.height, { proof: block, transfers: [transfer] }), UNTIED);
+    const page = { transfers: [receipt], next: "99.0", more: true };
+    assert.throws(() => verifyStatement(chain, transfer.payment.receiver, "1", page), UNTIED);
+  }
+});
+
+test("a damaged receipt of retired keys is called damaged, and not untied", () => {
+  const { receipt, forged } = rooted;
+  const finality = structuredClone(forged.block.finality) as any;
+  finality.one_round.claim = (receipt.block.finality as any).one_round.claim;
+  assert.throws(() => verifyReceipt(rooted.knowing(), { ...receipt, block: { ...receipt.block, finality } }), {
+    check: "BadSignature",
+  });
+});
+
+test("a path to the root of history proves only the true block", () => {
+  const [chain, block] = [rooted.knowing(), rooted.pathAt(20)];
+  for (let height = 1; height < ANNOUNCED_AT; height++) verifyProof(chain, rooted.pathAt(height));
+  const { header } = rooted.forged.block;
+  const withPath = (change: object) => ({ history: { ...(block.finality as any).history, ...change } });
+  for (const [proof, check] of [
+    [{ ...block, header }, "BrokenChain"],
+    [{ ...block, header, finality: withPath({ block: chain.blockId(header) }) }, "NotInHistory"],
+    [{ ...block, finality: withPath({ epoch: 0 }) }, "NotInHistory"],
+    [{ ...block, finality: withPath({ epoch: 2 }) }, "UnknownEpoch"],
+  ] as const)
+    assert.throws(() => verifyProof(chain, proof), { check });
+});
+
+test("a change has a root of history just if it is announced under protocol 3, and keeps it in a file", () => {
+  const { history, ...plain } = rooted.announcement.change;
+  assert.throws(() => extendChain(rooted.fresh(), { ...rooted.announcement, change: plain }), /root of history/);
+  const old = WORLDS["of protocol 2"];
+  assert.throws(
+    () => extendChain(old.fresh(), { ...old.announcement, change: { ...old.announcement.change, history } }),
+    /root of history/,
+  );
+  const chain = rooted.fresh();
+  readEpochs(chain, epochsFile(rooted.knowing()));
+  verifyProof(chain, rooted.pathAt(20));
+});
+
+for (const [where, world] of Object.entries(WORLDS)) {
+  const { receipt, forged } = world;
+
+  test(`renewal makes a true receipt valid offline, and refuses a forged one: ${where}`, async (context) => {
+    const client = new Client(world.fresh(), [await world.node(context)]);
+    const renewed = await client.renew(receipt);
+    assert.deepEqual(
+      verifyReceipt(world.knowing(), JSON.parse(JSON.stringify(renewed))).block.header,
+      receipt.block.header,
+    );
+    assert.equal("history" in renewed.block.finality, world === rooted);
+    assert.deepEqual(await client.renew(renewed), renewed);
+    await assert.rejects(client.renew(forged), { check: "NotInHistory" });
+    verifyReceipt(world.knowing(), await client.receipt(client.chain.transferId(receipt.transfer.payment)));
+  });
+
+  test(`every read takes a true block of retired keys from one node, while the others are busy: ${where}`, async (context) => {
+    for (const [name, read] of Object.entries(readsOf(receipt))) {
+      const [client, signal] = await strict(context, world, world.knowing(), [{}, busy], { patienceMs: 100 });
+      assert.deepEqual(await read(client, signal), receipt.block.header, name);
+    }
+  });
+
+  test(`no read takes a forged block, also if most nodes have it: ${where}`, async (context) => {
+    for (const [name, read] of Object.entries(readsOf(forged))) {
+      const [client, signal] = await strict(context, world, world.knowing(), [{ forged }, { forged }, {}]);
+      await assert.rejects(read(client, signal), { check: "NotInHistory" }, name);
+    }
+  });
+}
+
+test("no read takes a forged block while the honest nodes are down or busy, or from a sole node", async (context) => {
+  const world = WORLDS["of protocol 2"];
+  const { forged } = world;
+  for (const others of [[], [down, down], [busy, busy]]) {
+    const options = { patienceMs: 100, timeoutMs: others[0] === busy ? 3_000 : undefined };
+    const [client, signal] = await strict(
+      context,
+      world,
+      world.knowing(),
+      [{ forged, tells: true }, ...others],
+      options,
+    );
+    await assert.rejects(
+      readsOf(forged).receipt!(client, signal),
+      options.timeoutMs ? { name: "Unanswered" } : { code: "untied" },
+    );
+  }
+});
+
+test("a client that knows only the genesis learns of the retirement from its other node", async (context) => {
+  for (const tells of [false, true]) {
+    const [client, signal] = await strict(context, rooted, rooted.fresh(), [{ forged: rooted.forged, tells }, {}]);
+    await assert.rejects(client.receipt(idOf(rooted.forged), signal), { check: "NotInHistory" });
+  }
+});
+
+test("a trusted hash ends the word of retired keys that call the change pending", async (context) => {
+  const conduct = { forged: rooted.forged, tells: true };
+  const [client, signal] = await strict(context, rooted, rooted.fresh(), [conduct, conduct], {
+    trustedHash: rooted.epochHash,
+  });
+  await assert.rejects(client.receipt(idOf(rooted.forged), signal), { check: "NotInHistory" });
+});
+
+test("a node that lacks the path leaves it to another", async (context) => {
+  const lacking: Conduct = {
+    refuse: ({ pathname }) => (pathname.includes("history") ? [503, "unavailable"] : undefined),
+  };
+  const [client, signal] = await strict(context, rooted, rooted.fresh(), [lacking, {}]);
+  verifyReceipt(rooted.knowing(), await client.receipt(idOf(rooted.receipt), signal));
+});
+
+test("payments go on while a change is pending, and their receipts can be renewed after its boundary", async (context) => {
+  const world = WORLDS["between an announcement and its boundary"];
+  const conduct: Conduct = { height: ANNOUNCED_AT + 20 };
+  for (const [chain, conducts] of [
+    [world.fresh(), [conduct, busy]],
+    [world.knowing(), [conduct, conduct, down]],
+  ] as const) {
+    conduct.height = ANNOUNCED_AT + 20;
+    const [client, signal] = await strict(context, world, chain, [...conducts], { patienceMs: 1_000 });
+    const receipt = await client.submit(world.receipt.transfer, signal);
+    assert.throws(() => verifyReceipt(chain, receipt), UNTIED);
+    await assert.rejects(client.renew(receipt), { ...UNTIED, message: new RegExp(`height ${world.boundary + 1}`) });
+    conduct.height = undefined;
+    verifyReceipt(chain, await client.renew(receipt));
+  }
+});
+
+test("one node cannot keep a change pending for ever, also while the machine sleeps", async (context) => {
+  const world = WORLDS["between an announcement and its boundary"];
+  const conduct: Conduct = { height: ANNOUNCED_AT + 20 };
+  const [client, signal] = await strict(context, world, world.fresh(), [conduct]);
+  await client.height(signal);
+  await client.submit(world.receipt.transfer, signal);
+  Object.assign(conduct, { forged: world.forged, tells: true });
+  const laterMs = Date.now() + 3_600_000;
+  context.mock.method(Date, "now", () => laterMs);
+  await assert.rejects(client.submit(world.forged.transfer, signal), { code: "untied" });
+});
+
+test("the nodes are asked again at the boundary of a pending change", async (context) => {
+  const world = WORLDS["between an announcement and its boundary"];
+  const [leaver, honest]: Conduct[] = [{ height: world.boundary - 10 }, { height: world.boundary - 10 }];
+  const [client, signal] = await strict(context, world, world.fresh(), [leaver!, honest!], { patienceMs: 5_000 });
+  await client.submit(world.receipt.transfer, signal);
+  Object.assign(leaver!, { forged: world.forged, tells: true });
+  honest!.height = undefined;
+  const laterMs = Date.now() + 6_000;
+  context.mock.method(Date, "now", () => laterMs);
+  await assert.rejects(client.submit(world.forged.transfer, signal), { check: "NotInHistory" });
+});
+
+test("the headers below a later committee's block are walked once, and none below the wanted block is asked for", async (context) => {
+  const [world, asked] = [WORLDS["of protocol 2"], [] as string[]];
+  const refuse: Conduct["refuse"] = ({ pathname, searchParams }) =>
+    pathname === "/v1/blocks" && Number(searchParams.get("from")) < 20 ? [404, "not_found"] : undefined;
+  const [client, signal] = await strict(context, world, world.knowing(), [{ asked, refuse }]);
+  for (let slot = 20; slot < 26; slot++) await client.slot(slot, signal);
+  assert.equal(asked.filter((it) => it === "/v1/blocks").length, Math.ceil((world.boundary - 19) / 256));
+});
