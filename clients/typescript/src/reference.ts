@@ -17,10 +17,16 @@ export function referenceOf(text: string): string {
   return digits.toLowerCase();
 }
 
-/** The inverse of `referenceOf`. What is not printable stays in hex. A stranger may have chosen it, so escape it in a page. */
+/** Some UUIDs of version 4 or 7 have only printable bytes, by chance. */
+const isUuid = (hex: string) => /^.{12}[47].{3}[89ab].{11}(?!00)/.test(hex);
+
+/**
+ * For people: the inverse of `referenceOf`. What is not printable, or is a UUID, stays in hex. A stranger may have chosen it,
+ * so escape it in a page. A program compares `reference` itself with `referenceOf(invoice)`.
+ */
 export function referenceText(reference: string): string {
   const hex = Reference.read(reference);
   const decoder = new TextDecoder("utf-8", { fatal: true, ignoreBOM: true });
   const text = attempt(() => decoder.decode(hexToBytes(hex)).replace(/\0+$/, ""));
-  return text && isPrintable(text) ? text : hex;
+  return text && isPrintable(text) && !isUuid(hex) ? text : hex;
 }

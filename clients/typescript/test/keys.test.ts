@@ -46,3 +46,8 @@ test("a reference reads back as it was written", () => {
   for (const text of ["", " a", "a\0", "a\nb", "\u202ea", "seventeen letters", "ééééééééé"])
     assert.throws(() => referenceOf(text), { check: "Malformed" });
 });
+
+test("a UUID whose bytes happen to be printable reads back in hex, as other UUIDs do", () => {
+  const reference = referenceOf("e2b6aa44-4a58-41c6-ab79-5839532d2f4b");
+  assert.equal(referenceText(reference), "e2b6aa444a5841c6ab795839532d2f4b");
+});
