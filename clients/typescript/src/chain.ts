@@ -5,7 +5,7 @@ import { bytesToHex, hexToBytes, isBytes, utf8ToBytes } from "@noble/hashes/util
 import { keyOf } from "./address.js";
 import { join, option, readObject, u16, u32, u64 } from "./codec.js";
 import { Committee, MAX_VALIDATORS } from "./committee.js";
-import { blsVerify, checkReceiver, edVerify, hash, isAccountOf, POSSESSION_TAG } from "./crypto.js";
+import { Account, blsVerify, checkReceiver, edVerify, hash, isAccountOf, POSSESSION_TAG } from "./crypto.js";
 import { attempt, ensure, Invalid, type Check } from "./errors.js";
 import { Genesis, Hash, Header, Payment, Protocol, Settings, Transfer, UnprovenEntry } from "./formats.js";
 import type { BlockId, Currency, Entry, EpochChangeProof, Receipt } from "./formats.js";
@@ -280,6 +280,13 @@ export class Chain {
   async signAsync(signer: Signer, fields: Unsigned): Promise<Transfer> {
     const payment = this.#paymentBy(signer, fields);
     return this.#signed(signer, payment, await signer.sign(this.#paymentMessage(payment)));
+  }
+
+  /** @internal Likewise, but an `Account`'s signature tells this transfer from an equal one of another run. */
+  async signOwn(signer: Signer, fields: Unsigned): Promise<Transfer> {
+    const payment = this.#paymentBy(signer, fields);
+    if (!isAccountOf(signer, payment.sender)) return this.signAsync(signer, fields);
+    return this.#signed(signer, payment, Account.prototype.signHedged.call(signer, this.#paymentMessage(payment)));
   }
 
   #paymentBy(signer: Signer, fields: Unsigned): Payment {

@@ -1,7 +1,8 @@
 import { bls12_381 as bls } from "@noble/curves/bls12-381.js";
 import { ed25519 } from "@noble/curves/ed25519.js";
-import { sha256 } from "@noble/hashes/sha2.js";
-import { bytesToHex, hexToBytes, isBytes } from "@noble/hashes/utils.js";
+import { bytesToNumberLE } from "@noble/curves/utils.js";
+import { sha256, sha512 } from "@noble/hashes/sha2.js";
+import { bytesToHex, concatBytes, hexToBytes, isBytes, randomBytes } from "@noble/hashes/utils.js";
 import { addressOf, keyOf } from "./address.js";
 import { attempt, ensure } from "./errors.js";
 import type { VoteKey } from "./keys.js";
@@ -51,13 +52,14 @@ export function checkReceiver(address: string): void {
 const trueAddresses = new WeakMap<object, string>();
 
 /** Whether `signer` is an unaltered `Account` with the key of `address`. Its signatures need no check. */
-export const isAccountOf = (signer: { sign: unknown }, address: string): boolean =>
+export const isAccountOf = (signer: { sign: unknown }, address: string): signer is Account =>
   trueAddresses.get(signer) === address && signer.sign === Account.prototype.sign;
 
 /** An account's secret. It never shows in a log or in JSON. */
 export class Account {
   readonly address: string;
   readonly #seed: Uint8Array;
+  #expanded?: ReturnType<typeof ed25519.utils.getExtendedPublicKey>;
 
   /** Takes a 32-byte seed, or the text of a key file. */
   constructor(seed: Uint8Array | string) {
@@ -70,5 +72,16 @@ export class Account {
 
   sign(message: Uint8Array): string {
     return bytesToHex(ed25519.sign(message, this.#seed));
+  }
+
+  /** @internal A signature that no other call gives: that of RFC 8032, with random bytes mixed into its secret nonce. */
+  signHedged(message: Uint8Array): string {
+    const { prefix, scalar, pointBytes } = (this.#expanded ??= ed25519.utils.getExtendedPublicKey(this.#seed));
+    const { BASE, Fn } = ed25519.Point;
+    const scalarOf = (...parts: Uint8Array[]) => Fn.create(bytesToNumberLE(sha512(concatBytes(...parts))));
+    const nonce = scalarOf(sha256(concatBytes(prefix, randomBytes(32))), message);
+    const commitment = BASE.multiply(nonce).toBytes();
+    const response = Fn.add(nonce, Fn.mul(scalarOf(commitment, pointBytes, message), scalar));
+    return bytesToHex(concatBytes(commitment, Fn.toBytes(response)));
   }
 }

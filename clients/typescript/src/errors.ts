@@ -1,3 +1,5 @@
+import type { Receipt } from "./formats.js";
+
 /** The checks of docs/reference/formats.md, and a few more for answers to the wrong question. */
 export type Check =
   | "Malformed"
@@ -8,6 +10,7 @@ export type Check =
   | "NoConflict"
   | "NotIncluded"
   | "TooLittleStake"
+  | "TooManyEqual"
   | "UnknownSigner"
   | "UnsafeAddress"
   | "WrongBlock"
@@ -104,6 +107,19 @@ export class Expired extends Error {
   ) {
     const advice = reason ? `a node declined it, and said with no proof that ${REASONS[reason]}` : "sign a new one";
     super(`transfer ${id} expired without taking effect; ${advice}`);
+  }
+}
+
+/**
+ * Proven by `receipt`: an equal payment with another signature took effect, so this transfer never will. Unless you have
+ * signed one payment twice, that is another run's, and yours is unpaid.
+ */
+export class Duplicate extends Error {
+  override name = "Duplicate";
+  constructor(readonly receipt: Receipt) {
+    super(
+      "an equal payment with another signature took effect, so this one never will; if both are due, sign a new one",
+    );
   }
 }
 

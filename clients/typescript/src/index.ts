@@ -5,7 +5,7 @@ export type { Outcome } from "./batch.js";
 export { Client } from "./client.js";
 export { Account } from "./crypto.js";
 export { epochsFile, extendChain, readEpochs } from "./epochs.js";
-export { Expired, Invalid, Problem, Unanswered, type Check, type Reason } from "./errors.js";
+export { Duplicate, Expired, Invalid, Problem, Unanswered, type Check, type Reason } from "./errors.js";
 export { verifyEvidence } from "./evidence.js";
 export { verifyExcerpt } from "./expiry.js";
 export type * from "./formats.js";

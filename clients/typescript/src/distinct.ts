@@ -1,0 +1,27 @@
+// Equal payments with one last height are one transfer to the chain, and it is paid once.
+
+import type { Chain } from "./chain.js";
+import { Duplicate, ensure } from "./errors.js";
+import type { Hash, Payment, Receipt, Transfer } from "./formats.js";
+
+/** By last height, the ids of the payments that the clients of a chain have prepared. */
+const prepared = new WeakMap<Chain, Map<number, Set<Hash>>>();
+
+/** The first last height, from the payment's own on, with which it is none that has been prepared. The chain is at `height`. */
+export function distinctExpiry(chain: Chain, payment: Payment, height: number): number {
+  const byExpiry = prepared.get(chain) ?? new Map<number, Set<Hash>>();
+  prepared.set(chain, byExpiry);
+  for (const expires of byExpiry.keys()) if (expires <= height) byExpiry.delete(expires);
+  for (let { expires } = payment; ; expires++) {
+    const isNear = expires === payment.expires || expires <= height + chain.genesis.parameters.replay_window;
+    ensure(isNear, "TooManyEqual", "too many equal payments have just been signed; give each a reference of its own");
+    const [ids, id] = [byExpiry.get(expires) ?? new Set<Hash>(), chain.transferId({ ...payment, expires })];
+    if (ids.has(id)) continue;
+    byExpiry.set(expires, ids.add(id));
+    return expires;
+  }
+}
+
+/** What the checked `receipt` of its id means for `transfer`, which has been read. */
+export const outcomeFor = (transfer: Transfer, receipt: Receipt): Receipt | Duplicate =>
+  receipt.transfer.signature === transfer.signature ? receipt : new Duplicate(receipt);
