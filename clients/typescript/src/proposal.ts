@@ -90,10 +90,10 @@ function parametersAfter(settings: Parameter[], present: EpochParameters): Epoch
     (sum, it) => ({ ...sum, ...it }),
     present,
   );
+  checkParametersExist(settings, protocol, "UnknownParameter");
   const needed = neededFor(settings, present.protocol, protocol);
   ensure(isKnown(needed), "NewProtocol", `the proposal needs protocol version ${needed}; upgrade this client`);
   ensure(protocol >= Math.max(2, present.protocol), "OldProtocol", "the protocol must be at least 2, and cannot fall");
-  checkParametersExist(settings, protocol, "UnknownParameter");
   const fits = limit >= 250 && limit <= 100_000;
   ensure(fits, "BlockLimit", "block_transfers must be from 250 to 100,000");
   return { protocol, block_transfers: limit };
