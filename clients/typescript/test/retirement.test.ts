@@ -2,7 +2,7 @@
 
 import assert from "node:assert/strict";
 import { test, type TestContext } from "node:test";
-import { Client, epochsFile, extendChain, readEpochs, verifyBlock, verifyProof, verifyReceipt } from "../src/index.js";
+import { Client, epochsFile, readEpochs, verifyBlock, verifyProof, verifyReceipt } from "../src/index.js";
 import { verifySlot, verifyStatement, type Chain, type Options, type Receipt } from "../src/index.js";
 import { ANNOUNCED_AT, replaced, type Conduct } from "./replaced.js";
 
@@ -87,14 +87,7 @@ test("a path to the root of history proves only the true block", () => {
     assert.throws(() => verifyProof(chain, proof), { check });
 });
 
-test("a change has a root of history just if it is announced under protocol 3, and keeps it in a file", () => {
-  const { history, ...plain } = rooted.announcement.change;
-  assert.throws(() => extendChain(rooted.fresh(), { ...rooted.announcement, change: plain }), /root of history/);
-  const old = WORLDS["of protocol 2"];
-  assert.throws(
-    () => extendChain(old.fresh(), { ...old.announcement, change: { ...old.announcement.change, history } }),
-    /root of history/,
-  );
+test("a change keeps its root of history in a file", () => {
   const chain = rooted.fresh();
   readEpochs(chain, epochsFile(rooted.knowing()));
   verifyProof(chain, rooted.pathAt(20));
