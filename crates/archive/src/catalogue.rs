@@ -15,7 +15,7 @@ use crate::context::{Context, Terms};
 use crate::index::{KEY_BYTES, Key};
 use crate::layout::Layout;
 use crate::policy::{STRIPE_BYTES, stripe_keys};
-use crate::{Disk, Grade, ShareId};
+use crate::{Disk, Grade, ShareId, Volume};
 
 /// All honest validators make the same one of a volume, so its digest can be taken from any stake that must include one.
 #[derive(Debug, Clone, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
@@ -108,6 +108,14 @@ pub(crate) type Shares<'a> = BTreeMap<ShareId, (Part, Vec<&'a [u8]>)>;
 impl Manifest {
     pub(crate) fn digest(&self, chain_id: &Hash) -> Hash {
         Domain::Volume.hash(chain_id, self)
+    }
+
+    /// The hash of the last header, if they are a chain that fills `volume`. That hash then vouches for them all.
+    pub(crate) fn last_hash(&self, terms: &Terms, volume: Volume) -> Option<Hash> {
+        let (headers, chain_id) = (&self.headers, terms.chain.id());
+        let is_chain = headers.iter().map(|header| header.height).eq(terms.heights(volume))
+            && headers.is_sorted_by(|parent, child| child.parent == parent.id(&chain_id));
+        headers.last().filter(|_| is_chain).map(|header| header.id(&chain_id).hash)
     }
 
     /// The size of each stripe: those of the blocks, then those of the index.

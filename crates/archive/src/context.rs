@@ -65,6 +65,11 @@ impl Terms {
         self.chain.epoch(self.era.latest.into()).expect("a chain forgets no epoch")
     }
 
+    /// Whether the committee of the block at `height` has retired, so that its certificates alone prove nothing.
+    pub(crate) fn is_retired(&self, height: Height) -> bool {
+        self.chain.is_retired(self.chain.epoch_at_height(height))
+    }
+
     /// How `volume` is coded, and who keeps it.
     pub(crate) fn layout(&self, volume: Volume) -> Arc<Layout> {
         let epoch = self.chain.epoch_at_height(*self.heights(volume).start());

@@ -47,6 +47,7 @@ mod seats;
 mod server;
 mod shelf;
 mod stock;
+mod ties;
 
 pub use archivist::{Archivist, Borrower, Setup};
 pub use code::Code;
@@ -59,3 +60,4 @@ pub use policy::{
 };
 pub use scrubbing::scrub_rest;
 pub use stock::{Shortfall, Stock};
+pub use ties::Refusal;

@@ -1,12 +1,12 @@
 //! A volume's headers and certificates, where too few validators have its catalogue to vouch for it.
 //!
-//! Those prove themselves, so one copy is enough, whoever sends it. The rest of a catalogue does not: the root of the cells and
+//! Those prove themselves, or are tied by their child, so one copy is enough, whoever sends it. The rest of a catalogue does not: the root of the cells and
 //! the index are worked out again from the whole blocks.
 
 use std::ops::Range;
 use std::sync::Arc;
 
-use tidewater_chain::{BlockId, Finality, Hash, Header, Height};
+use tidewater_chain::{Finality, Hash, Header, Height};
 use tidewater_rotor::{Time, Urn};
 
 use crate::catalogue::{Catalogue, Manifest};
@@ -59,10 +59,10 @@ impl Outline {
 pub(crate) struct OutlineGathering {
     pub(crate) sources: Sources,
     volume: Volume,
-    /// Each is a chain of headers with true certificates, after the id of its last block.
-    copies: Vec<(BlockId, Catalogue)>,
-    /// The volume's true last block, by its own certificates or by its child.
-    pub(crate) last: Option<BlockId>,
+    /// Each is a chain of headers with true certificates, after the hash of its last block.
+    copies: Vec<(Hash, Catalogue)>,
+    /// The volume's true last block, by its child, or by certificates of a committee that has not retired.
+    pub(crate) last: Option<Hash>,
     ends_at: Time,
 }
 
@@ -76,17 +76,12 @@ impl OutlineGathering {
     /// Says whether the parcel may be true.
     pub(crate) fn take(&mut self, cx: &Context, parcel: &[u8]) -> bool {
         let Ok(Catalogue { manifest, certificates }) = borsh::from_slice(parcel) else { return false };
-        let (headers, chain_id) = (&manifest.headers, cx.terms.chain.id());
-        if !headers.iter().map(|header| header.height).eq(cx.terms.heights(self.volume))
-            || !headers.is_sorted_by(|parent, child| child.parent == parent.id(&chain_id))
-        {
-            return false;
-        }
-        let (last, mut copy) = (headers[headers.len() - 1].id(&chain_id), Catalogue::bare(manifest));
+        let Some(last) = manifest.last_hash(cx.terms, self.volume) else { return false };
+        let mut copy = Catalogue::bare(manifest);
         if !copy.improve(cx.terms, certificates) {
             return false;
         }
-        if let Some(Some(_)) = copy.certificates.last() {
+        if matches!(copy.certificates.last(), Some(Some(_))) && !cx.terms.is_retired(copy.manifest.headers[0].height) {
             self.last = Some(last);
         }
         self.copies.push((last, copy));

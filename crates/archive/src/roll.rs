@@ -6,7 +6,7 @@
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
-use tidewater_chain::{Committee, EpochNumber, Hash, Height, Stake, ValidatorId, quorum};
+use tidewater_chain::{Epoch, EpochNumber, Hash, Height, Stake, ValidatorId, quorum};
 use tidewater_rotor::{Time, Urn};
 
 use crate::audit::Auditor;
@@ -162,27 +162,28 @@ impl Roll {
             && self.most(self.those(|word| word.share.is_some())) < ANSWERING_PERCENT
     }
 
-    /// The committees to go by, the latest first, for as long as none has decided.
+    /// The epochs whose committees to go by, the latest first, for as long as none has decided.
     ///
-    /// Retired keys may have leaked. So a committee is believed only when all that have followed it have answered.
-    pub(crate) fn believed(&self, terms: &Terms) -> impl Iterator<Item = &Committee> {
-        let (me, present, mut is_open) = (terms.me, terms.era().present, true);
+    /// Hashes tie a catalogue's headers, but not its index or its cells. For those, leavers are heard only when all committees
+    /// that have begun since have answered.
+    pub(crate) fn believed<'a>(&self, terms: &'a Terms) -> impl Iterator<Item = &'a Epoch> {
+        let (me, present, mut is_open) = (terms.me, terms.era().present.max(terms.chain.begun().number), true);
         self.layout.keepers.iter().map_while(move |(epoch, committee)| {
             let answered = percent(committee, self.those(|_| true).chain([me]));
             std::mem::replace(&mut is_open, *epoch > present || answered >= ANSWERING_PERCENT)
-                .then_some(&**committee)
+                .then(|| terms.chain.epoch((*epoch).into()))?
         })
     }
 
-    /// The digest that the most stake of such a committee names, if that must include an honest validator, and that committee.
-    pub(crate) fn attested(&self, terms: &Terms) -> Option<(Hash, &Committee)> {
-        self.believed(terms).find_map(|committee| {
-            let mut tally = BTreeMap::<Hash, Stake>::new();
+    /// The digest that the most stake of such a committee names, if that must include an honest validator, and its epoch.
+    pub(crate) fn attested<'a>(&self, terms: &'a Terms) -> Option<(Hash, &'a Epoch)> {
+        self.believed(terms).find_map(|epoch| {
+            let (committee, mut tally) = (&epoch.committee, BTreeMap::<Hash, Stake>::new());
             for (peer, (word, _)) in self.poll.answers() {
                 word.share.inspect(|&digest| *tally.entry(digest).or_default() += committee.stake(peer));
             }
             let (digest, stake) = tally.into_iter().max_by_key(|&(_, stake)| stake)?;
-            committee.reaches(stake, quorum::SOME_HONEST).then_some((digest, committee))
+            committee.reaches(stake, quorum::SOME_HONEST).then_some((digest, epoch))
         })
     }
 }

@@ -15,14 +15,15 @@ use tidewater_client::{Epochs, Timing};
 use crate::keepsakes::Keepsakes;
 use crate::{Config, sources};
 
-/// An absence is long if it outlasts both the activation delay and this.
-const SHORT_ABSENCE: Duration = Duration::from_secs(60);
 const MISLED: &str = "Retired keys may have misled it: move all out of the data folder";
 
 pub(crate) struct Bearings {
     /// The validator's own, which has what its folder knows.
     chain: Arc<Chain>,
+    /// The latest epoch that is proven to have begun. A trusted hash proves nothing, for it may have been set too soon.
     begun: EpochNumber,
+    /// The same by the data folder, whose epochs may be false.
+    noted: EpochNumber,
     is_absence_long: bool,
     /// Why the sources were not believed. That stops only one that lacks its log, for a source may have retired keys too.
     conflict: Option<String>,
@@ -31,7 +32,8 @@ pub(crate) struct Bearings {
 impl Bearings {
     /// Gives `chain` the epochs that the machine remembers.
     pub(crate) fn take(chain: &Arc<Chain>, config: &Config, kept: &Keepsakes) -> Result<Self> {
-        let mut it = Self { chain: chain.clone(), begun: 0, is_absence_long: false, conflict: None };
+        let noted = kept.noted_in_folder().and_then(|hash| number_of(chain, hash)).unwrap_or(0);
+        let mut it = Self { chain: chain.clone(), begun: 0, noted, is_absence_long: false, conflict: None };
         let remembered = kept.recall();
         if config.trusted_hash.is_none_or(|hash| number_of(&remembered, hash).is_some()) {
             ensure!(
@@ -53,16 +55,11 @@ impl Bearings {
         let delay = self.chain.slot_time() * self.chain.activation_delay() as u32;
         let is_empty = tidewater_store::chain_id(&config.data_dir).is_none()
             || tidewater_store::has_empty_log(&config.data_dir);
-        self.is_absence_long = absence >= delay.max(SHORT_ABSENCE);
+        self.is_absence_long = absence >= self.chain.long_absence();
         let is_quick = absence < delay && !is_empty;
         let patience =
             if is_quick { self.chain.slot_time() } else { Timing::of(&self.chain).objection_wait() };
         self.ask(config, patience)
-    }
-
-    /// The latest epoch that is proven to have begun. A trusted hash proves nothing, for it may have been set too soon.
-    pub(crate) fn begun(&self) -> EpochNumber {
-        self.begun
     }
 
     /// What the validator is to know beside its `log`. Its key was `admitted` to that epoch.
@@ -87,9 +84,10 @@ impl Bearings {
         let is_awaited =
             |&hash: &Hash| lacks_log || number_of(&self.chain, hash).is_none_or(|it| it > admitted);
         let compares_histories = lacks_log && self.is_absence_long && config.trusted_hash.is_none();
+        self.chain.on_begun(self.begun.max(self.noted));
         Ok(Outside {
             absence,
-            begun: self.begun,
+            has_sources: !config.sources.is_empty(),
             trusted: config.trusted_hash.filter(is_awaited),
             compares_histories,
         })

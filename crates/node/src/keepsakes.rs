@@ -5,7 +5,7 @@ use std::fs;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
-use tidewater_chain::{Chain, EpochNumber, Hash, ValidatorKeys};
+use tidewater_chain::{Chain, Epoch, EpochNumber, Hash, ValidatorKeys};
 
 use crate::{Config, files};
 
@@ -18,6 +18,8 @@ pub(crate) struct Keepsakes {
     votes: [PathBuf; 2],
     /// An epochs file beside the anchor.
     pub(crate) epochs: PathBuf,
+    /// The hash of the last of those, in the data folder. That outlasts a reboot, and the log may not have come so far.
+    begun: PathBuf,
     has_noted_vote: bool,
     noted_epoch: EpochNumber,
 }
@@ -33,6 +35,7 @@ impl Keepsakes {
             chain: chain.clone(),
             votes: [&key, &config.data_dir].map(|it| it.with_file_name(format!(".tidewater-voted-{id}"))),
             epochs: anchors.join(format!("epochs-{id}")),
+            begun: config.data_dir.join("begun"),
             has_noted_vote: false,
             noted_epoch: 0,
         }
@@ -52,8 +55,13 @@ impl Keepsakes {
         chain
     }
 
+    /// The hash of the latest epoch that the data folder notes to have begun.
+    pub(crate) fn noted_in_folder(&self) -> Option<Hash> {
+        fs::read_to_string(&self.begun).ok()?.trim().parse().ok()
+    }
+
     /// Writes what is new. Only the holder of the anchor's lock may call it.
-    pub(crate) fn leave(&mut self, has_voted: bool, begun: EpochNumber) {
+    pub(crate) fn leave(&mut self, has_voted: bool) {
         if has_voted && !std::mem::replace(&mut self.has_noted_vote, true) {
             self.votes.iter().filter(|it| !it.exists()).for_each(|it| drop(files::create(it, &[], MODE)));
             if self.of_vote().is_none() {
@@ -62,16 +70,20 @@ impl Keepsakes {
                 );
             }
         }
+        let Epoch { number: begun, hash, .. } = *self.chain.surely_begun();
         if begun > self.noted_epoch {
             self.noted_epoch = begun;
             let proofs = self.chain.epochs().filter_map(|it| it.proof.as_deref()).take(begun as usize);
-            let (bytes, draft) = (self.chain.epochs_file_of(proofs), self.epochs.with_extension("draft"));
-            let _ = fs::remove_file(&draft);
-            if let Err(error) =
-                files::create(&draft, &bytes, MODE).and_then(|()| fs::rename(draft, &self.epochs))
-            {
-                tracing::warn!(%error, path = %self.epochs.display(), "cannot note the epochs beside the anchor");
-            }
+            replace(&self.epochs, &self.chain.epochs_file_of(proofs));
+            replace(&self.begun, format!("{hash}\n").as_bytes());
         }
+    }
+}
+
+fn replace(path: &Path, bytes: &[u8]) {
+    let draft = path.with_extension("draft");
+    let _ = fs::remove_file(&draft);
+    if let Err(error) = files::create(&draft, bytes, MODE).and_then(|()| fs::rename(draft, path)) {
+        tracing::warn!(%error, path = %path.display(), "cannot note which epochs have begun");
     }
 }

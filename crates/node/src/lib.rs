@@ -36,7 +36,7 @@ pub use key_file::{read_seed, write_seed};
 pub use node::{Node, init, run};
 pub use operator::{
     Confirmation, awaited_block, confirm, confirm_moved, cut_off_blocks, fuzz as fuzz_request, restore_block,
-    restore_epoch, stored_height, wanted_blocks,
+    restore_epoch, stored_height, tie_parent, tie_start, wanted_blocks,
 };
 pub use runtime::{SecondCopy, wall_clock_ms};
 pub use validator_key::ValidatorKey;

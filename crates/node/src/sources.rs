@@ -74,21 +74,22 @@ impl Sources {
     }
 
     /// Never returns. Asks again and again for as long as the validator `is_lost`, and otherwise now and then, for it may be
-    /// healthy on a false chain. Tells `on_begun` of each later epoch that has begun.
-    pub(crate) async fn watch(&self, is_lost: impl AsyncFn() -> bool, on_begun: impl Fn(EpochNumber)) {
-        let (chain, mut known) = (self.epochs.chain(), 0);
-        let rounds = chain.activation_delay().div_ceil(4 * u64::from(POLL_SLOTS));
+    /// healthy on a false chain.
+    pub(crate) async fn watch(&self, is_lost: impl AsyncFn() -> bool) {
+        let rounds = self.epochs.chain().activation_delay().div_ceil(4 * u64::from(POLL_SLOTS));
         for round in (0..rounds).cycle() {
             if round == 0 || is_lost().await {
-                let ask = |source| begun_at(&self.epochs, source, Timing::of(chain).objection_wait());
-                let begun = join_all(self.nodes.iter().cloned().map(ask)).await.into_iter().flatten().max();
-                if let Some(begun) = begun.filter(|&it| it > known) {
-                    known = begun;
-                    on_begun(begun);
-                }
+                self.survey().await;
             }
             sleep(self.interval()).await;
         }
+    }
+
+    /// Asks them all, and tells the chain of the latest epoch that any proves to have begun.
+    pub(crate) async fn survey(&self) {
+        let chain = self.epochs.chain();
+        let ask = |source| begun_at(&self.epochs, source, Timing::of(chain).objection_wait());
+        join_all(self.nodes.iter().cloned().map(ask)).await.into_iter().flatten().for_each(|it| chain.on_begun(it));
     }
 
     /// Only the next change counts. Retired keys can prove a rival of a past one, and must not be able to stop us.

@@ -32,7 +32,7 @@ impl Certified {
         seed: u64,
     ) -> Option<(Ledger, SnapshotCertificate)> {
         let certificate = SnapshotCertificate::deserialize_reader(&mut file).ok()?;
-        (certificate.height() <= tip && certificate.verify(verifier).is_ok()).then_some(())?;
+        (certificate.height() <= tip && certificate.verify_signed(verifier).is_ok()).then_some(())?;
         let pages = (0..certificate.manifest.pages).map(|_| Vec::deserialize_reader(&mut file).ok());
         let ledger = restore(verifier.chain(), &certificate.manifest, pages.collect::<Option<_>>()?, seed);
         Some((ledger.ok()?, certificate))

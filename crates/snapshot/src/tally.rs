@@ -57,6 +57,6 @@ impl Attestations {
             attested: Aggregate { signers: chain.committee(slot).signers(signers), signature },
         });
         let forgers = || verifier.find_bad_attestations(slot, &manifest.digest(&chain.id()), &signatures);
-        certificate.filter(|it| it.verify(verifier).is_ok()).ok_or_else(forgers)
+        certificate.filter(|it| it.verify_signed(verifier).is_ok()).ok_or_else(forgers)
     }
 }

@@ -24,7 +24,7 @@ pub enum Work {
 pub enum Done {
     /// The image.
     Hashed(Arc<Image>),
-    /// A good certificate.
+    /// A certificate whose signatures are good. Its signers may have retired.
     Certified(Box<SnapshotCertificate>),
     /// There is none, because of these peers.
     Forged(Vec<ValidatorId>),
@@ -49,7 +49,7 @@ impl Work {
             Self::Certify(attestations) => {
                 attestations.certify(verifier).map_or_else(Done::Forged, |it| Done::Certified(Box::new(it)))
             }
-            Self::Check(_, certificate) if certificate.verify(verifier).is_ok() => {
+            Self::Check(_, certificate) if certificate.verify_signed(verifier).is_ok() => {
                 Done::Certified(certificate)
             }
             Self::Check(from, _) => Done::Forged(vec![from]),

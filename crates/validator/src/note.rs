@@ -21,6 +21,9 @@ pub enum Note {
     Activated(tidewater_chain::EpochNumber),
     /// Its keys have left the committee, and its peers no longer listen to it.
     Retired,
+    /// The chain goes on after a long silence. It takes no block until [`crate::Event::Surveyed`], so this one must be heard if
+    /// the node has sources.
+    OutOfTouch,
     /// Clients brought these transfers. A sample: only ids whose first byte is below 4.
     Submitted(Vec<TransferId>),
     /// These left for a leader. The same sample.

@@ -1,10 +1,10 @@
 //! Single blocks of a volume that has too few shares, from whoever holds one whole.
 //!
 //! A leap or damage can leave a validator with part of a volume, which it can neither code nor serve as stripes. Each block
-//! proves itself, so it takes nobody's word. If all of a volume's blocks are somewhere, its shares are made again from them.
+//! proves itself or is tied by its child, so it takes nobody's word. If all of a volume's blocks are somewhere, its shares are made again from them.
 
 use bytes::Bytes;
-use tidewater_chain::{Finality, FinalityProof, Header, Height, ValidatorId};
+use tidewater_chain::{Finality, FinalityProof, Hash, Header, Height, ValidatorId};
 use tidewater_rotor::{Time, Urn};
 
 use super::{Gathering, Library, holds_blocks};
@@ -22,20 +22,24 @@ const AT_ONCE: usize = 4;
 pub(super) struct ProofGathering {
     pub(super) sources: Sources,
     height: Height,
+    /// The hash that the block must have, if its committee has retired.
+    hash: Option<Hash>,
     pub(super) proof: Option<FinalityProof>,
     ends_at: Time,
 }
 
 impl ProofGathering {
-    fn new(cx: &mut Context, line: &Line, height: Height, holders: &Urn) -> Self {
+    fn new(cx: &mut Context, line: &Line, (height, hash): (Height, Option<Hash>), holders: &Urn) -> Self {
         let sources = Sources::new(Parcel::Proof(height), holders.draw(cx.rng, 4 * CATALOGUE_COPIES), line);
-        Self { sources, height, proof: None, ends_at: cx.now + 4 * TIMEOUT }
+        Self { sources, height, hash, proof: None, ends_at: cx.now + 4 * TIMEOUT }
     }
 
     /// Says whether the parcel is true.
     pub(super) fn take(&mut self, cx: &Context, parcel: &[u8]) -> bool {
-        let is_true =
-            |it: &FinalityProof| it.header.height == self.height && it.verify(&*cx.terms.verifier).is_ok();
+        let is_true = |it: &FinalityProof| {
+            it.header.height == self.height
+                && it.verify_signed(&*cx.terms.verifier).is_ok_and(|block| self.hash.is_none_or(|it| it == block.hash))
+        };
         borsh::from_slice(parcel).ok().filter(is_true).map(|proof| self.proof = Some(proof)).is_some()
     }
 
@@ -114,7 +118,8 @@ impl Library {
         }
         let (parcel, holders) = (Parcel::Proof(height), self.remnant_holders(cx, height, false)?);
         if self.gatherings.touch(cx.now, parcel).is_none() {
-            let gathering = ProofGathering::new(cx, &self.line, height, &holders);
+            let hash = if cx.terms.is_retired(height) { Some(self.remnant_hash(cx, height)?) } else { None };
+            let gathering = ProofGathering::new(cx, &self.line, (height, hash), &holders);
             self.gatherings.insert(cx.now, parcel, Gathering::Proof(gathering.into()));
         }
         None

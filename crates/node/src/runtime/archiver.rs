@@ -25,7 +25,7 @@ const MAX_QUESTIONS: usize = 64;
 const CUT_OFF_PATIENCE: Duration = Duration::from_millis(500);
 
 /// Something that the operator wants done.
-type Errand = Box<dyn FnOnce(&Archivist, &Holdings) + Send>;
+type Errand = Box<dyn FnOnce(&mut Archivist, &Holdings) + Send>;
 
 struct Queues {
     messages: FairQueue<archive::Message>,
@@ -92,7 +92,7 @@ impl Archiver {
     /// Does `work` between two turns. There is one operator, so it takes the place of any that has not begun.
     pub(super) async fn run<T: Send + 'static>(
         &self,
-        work: impl FnOnce(&Archivist, &Holdings) -> Result<T> + Send + 'static,
+        work: impl FnOnce(&mut Archivist, &Holdings) -> Result<T> + Send + 'static,
     ) -> Result<T> {
         let (reply, outcome) = oneshot::channel();
         let errand: Errand = Box::new(|archivist, disk| drop(reply.send(work(archivist, disk))));
@@ -130,7 +130,7 @@ impl Archiver {
             questions.into_iter().for_each(|(question, reply)| worker.ask(now(), question, reply));
             damaged.inspect(|&block| worker.mend(now(), block));
             worker.look_for_damage(now(), &mut standing);
-            errand.into_iter().for_each(|errand| errand(&worker.archivist, &worker.disk));
+            errand.into_iter().for_each(|errand| errand(&mut worker.archivist, &worker.disk));
             if worker.archivist.deadline() <= now() {
                 let outlook = self.outlook();
                 let turn = worker.archivist.turn(now(), &mut worker.disk, outlook, &mut worker.out);

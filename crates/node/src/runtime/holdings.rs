@@ -7,9 +7,9 @@ use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result};
 use tidewater_api::FinalBlock;
-use tidewater_archive::{Disk, Sample, Space, Volume, volume_blocks};
+use tidewater_archive::{Archivist, Disk, Sample, Space, Volume, volume_blocks};
 use tidewater_chain::{
-    Batch, Block, Body, DEFAULT_BLOCK_LIMIT, Finality, Header, Height, TRANSFER_BYTES, Transfer,
+    Batch, Block, Body, DEFAULT_BLOCK_LIMIT, Finality, FinalityProof, Header, Height, TRANSFER_BYTES, Transfer,
 };
 use tidewater_server::report_failure;
 use tidewater_store::{Error, Rescued, Room, Samples, Shares};
@@ -21,6 +21,13 @@ use crate::Config;
 /// For how long a look at the room holds, while nothing is dropped.
 const ROOM_INTERVAL: Duration = Duration::from_secs(1);
 const WARNING_INTERVAL: Duration = Duration::from_secs(600);
+
+pub(super) const NOT_FINAL: &str = "the block is not final on this validator's chain";
+
+/// Those of the very block of `proof`, if it has any.
+pub(super) fn own_certificates(proof: &FinalityProof) -> Option<&Finality> {
+    Some(&proof.finality).filter(|it| proof.descendants.is_empty() && !it.certificates().is_empty())
+}
 
 /// Which blocks stay whole in the log.
 #[derive(Debug, Clone, Copy)]
@@ -93,13 +100,13 @@ impl<'a> Holdings<'a> {
 
     /// Checks a block from the operator. One that our chain lacks goes to the validator, and any other is kept among the
     /// rescued. Says no if those take a quarter of the free room already.
-    pub(super) fn restore(&self, FinalBlock { proof, transfers }: FinalBlock) -> Result<bool> {
+    pub(super) fn restore(&self, archivist: &mut Archivist, FinalBlock { proof, transfers }: FinalBlock) -> Result<bool> {
         let chain = &*self.node.chain;
-        proof.verify(chain).context("the block is not final on this validator's chain")?;
+        archivist.admit(self, &proof).context(NOT_FINAL)?;
         let body = Body::from(&Batch::new(&chain.id(), transfers.unwrap_or_default()));
         let block =
             Block::join(&chain.id(), proof.header, body).context("these are not the block's transfers")?;
-        let own = proof.descendants.is_empty().then_some(proof.finality);
+        let own = own_certificates(&proof).cloned();
         if proof.header.height > self.tip() {
             self.node.inbox.report(Event::Archived(block.into(), own.map(Box::new)));
             return Ok(true);

@@ -294,6 +294,7 @@ impl Executor {
     /// Takes what a certificate says. To be called for every one that the pool holds.
     pub(crate) fn on_certified(&mut self, cx: &mut Context, claim: Claim) {
         match claim {
+            _ if cx.is_retired(claim.slot()) => {}
             Claim::FastFinal(block) | Claim::Notar(block) => self.on_notarized(cx, block),
             Claim::NotarFallback(block) => self.held.certify(block),
             Claim::Skip(_) | Claim::Final(_) => {}
@@ -329,7 +330,12 @@ impl Executor {
         }
     }
 
-    /// Takes verified certificates.
+    /// See [`Held::forget_untied`].
+    pub(crate) fn forget_untied(&mut self, cx: &Context) -> Vec<(BlockId, Finality)> {
+        self.held.forget_untied(|slot| cx.is_retired(slot))
+    }
+
+    /// Takes certificates that have passed the door.
     pub(crate) fn prove(&mut self, block: BlockId, finality: Finality) {
         self.held.prove(block, finality);
     }

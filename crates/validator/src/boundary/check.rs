@@ -53,7 +53,7 @@ impl EpochCheck {
             Task::Fetched(document, bytes) => {
                 check_document(verifier, document, &bytes).unwrap_or(Finding::Forged)
             }
-            Task::End(proof) => Finding::End(proof.verify(verifier).is_ok().then_some(proof)),
+            Task::End(proof) => Finding::End(proof.verify_signed(verifier).is_ok().then_some(proof)),
         };
         EpochChecked { from: self.from, finding }
     }

@@ -214,14 +214,14 @@ impl Boundary {
                 return Some(Output::Forger(from));
             }
             // Keys that have retired may have leaked since, and must not be able to stop us.
-            Finding::Epoch(epoch) if epoch.number > active(view) => {
+            Finding::Epoch(epoch) if epoch.number > begun(cx, view) => {
                 let (number, hash) = (epoch.number, epoch.hash);
                 if cx.chain.add_epoch(*epoch) == Ok(true) {
                     self.send(cx, from, vec![Message::Epoch(status(cx, active(view)))], 0);
                 }
                 return rivalry(&cx.chain, number, hash).map(Output::Halt);
             }
-            Finding::NewEpoch(number) if number > active(view) => {
+            Finding::NewEpoch(number) if number > begun(cx, view) => {
                 return Some(Output::Halt(Halt::NewProtocol(number)));
             }
             Finding::NewChange(hash) => {
@@ -378,6 +378,11 @@ pub(crate) fn rivalry(chain: &Chain, epoch: EpochNumber, hash: Hash) -> Option<H
 
 fn active(view: View) -> EpochNumber {
     epoch_of(view.votor().first_slot()) as EpochNumber
+}
+
+/// The latest epoch that has begun, here or elsewhere.
+fn begun(cx: &Context, view: View) -> EpochNumber {
+    active(view).max(cx.chain.begun().number)
 }
 
 fn status(cx: &Context, active: EpochNumber) -> EpochMessage {

@@ -1,4 +1,4 @@
-//! Keeps retired keys from leading a validator that is behind onto a history of their own.
+//! Finds out which epochs are the true ones, and which has begun, before retired keys can say otherwise.
 
 use rand::Rng;
 use tidewater_chain::{EpochNumber, Slot, ValidatorId, epoch_of};
@@ -9,10 +9,6 @@ use crate::peers::Peers;
 use crate::{EpochMessage, Halt, Message, Welcome};
 
 impl Lifecycle {
-    pub(crate) fn on_begun(&mut self, epoch: EpochNumber) {
-        self.begun = self.begun.max(epoch);
-    }
-
     /// The epoch of our trusted hash, while we cannot tell whether it has begun.
     pub(crate) fn awaited_epoch(&self) -> Option<EpochNumber> {
         self.awaited.as_ref().map(|it| it.epoch)
@@ -21,11 +17,6 @@ impl Lifecycle {
     /// Whether no epoch that we know has our trusted hash.
     pub(crate) fn lacks_trusted_epoch(&self) -> bool {
         self.sought.is_some()
-    }
-
-    /// We neither vote nor serve in an earlier one.
-    pub(super) fn earliest_epoch(&self) -> EpochNumber {
-        self.begun.max(self.awaited_epoch().unwrap_or(0))
     }
 
     /// Takes an answer to a hello, whatever its sender's epoch or seat.
@@ -38,36 +29,30 @@ impl Lifecycle {
         let found = self.sought.and_then(|hash| cx.chain.epochs().find(|it| it.hash == hash));
         if let Some(epoch) = found.map(|it| it.number) {
             // The block that announces an epoch is final in the one before.
-            self.on_begun(epoch.min(cx.chain.latest_epoch().number.saturating_sub(1)));
+            cx.chain.on_begun(epoch.min(cx.chain.latest_epoch().number.saturating_sub(1)));
             let nonce = cx.rng.random();
             (self.sought, self.awaited) = (None, Some(Awaited::new(cx, epoch, nonce)));
         }
         if let Some(epoch) = self.awaited_epoch().filter(|&it| epoch_of(first_slot) >= it.into()) {
-            self.on_begun(epoch);
+            cx.chain.on_begun(epoch);
         }
         let has_confirmed_log = self.rejoin().is_some_and(Rejoin::has_confirmed_log);
-        self.awaited.take_if(|it| it.epoch <= self.begun || it.advance(cx, has_confirmed_log));
+        self.awaited.take_if(|it| it.epoch <= cx.chain.surely_begun().number || it.advance(cx, has_confirmed_log));
+        cx.chain.presume_begun(self.awaited_epoch().unwrap_or(0));
     }
 
-    /// Whether to drop a `message` that could do so.
-    pub(crate) fn shuns(&self, cx: &Context, from: ValidatorId, message: &Message) -> bool {
+    /// Whether to drop a `message`, for the epochs are in doubt.
+    pub(crate) fn shuns(&self, cx: &Context, message: &Message) -> bool {
         // A change that we followed before then could unseat the very peers who know better.
         let unheard = self.hearsay.as_ref().filter(|_| self.hearing.is_some());
         match message {
             // A block is taken only if it has the hash that we asked for.
             Message::Ping(_) | Message::Pong { .. } | Message::Block(_) => false,
             Message::Epoch(it) if self.sought.is_some() => matches!(it, EpochMessage::End(_)),
-            _ if self.sought.is_some() || self.has_retired(cx, from) => true,
+            _ if self.sought.is_some() => true,
             Message::Epoch(EpochMessage::Status { .. }) => unheard.is_some(),
             _ => unheard.is_some_and(|it| cx.chain.latest_epoch().number > it.known),
         }
-    }
-
-    /// Whether `peer` has no seat in an epoch that has begun, and that our ledger has yet to reach, or in any later one.
-    fn has_retired(&self, cx: &Context, peer: ValidatorId) -> bool {
-        let begun = self.earliest_epoch();
-        epoch_of(cx.tip_slot) < begun.into()
-            && !cx.chain.epochs().skip(begun as usize).any(|it| it.committee.contains(peer))
     }
 
     /// To be called on every tick.

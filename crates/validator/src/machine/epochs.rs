@@ -11,6 +11,7 @@ use tidewater_chain::{
 };
 use tidewater_votor::{Checked, SLOTS_KEPT_BELOW_READY};
 
+use super::admission::{Warrant, end_of};
 use crate::blocks::Successor;
 use crate::boundary::{EpochChecked, Output, rivalry};
 use crate::consensus::{self, Consensus};
@@ -112,7 +113,13 @@ impl Validator {
         } else if let Message::Welcome(welcome) = &message {
             self.lifecycle.on_any_welcome(from, welcome);
         }
-        if self.lifecycle.shuns(&self.cx, from, &message) {
+        if self.lifecycle.shuns(&self.cx, &message) {
+            return;
+        }
+        if let Message::Epoch(crate::EpochMessage::End(proof)) = &message
+            && (self.active_epoch().into()..self.cx.chain.latest_epoch().number.into()).contains(&proof.epoch())
+            && !self.hear_word(from, end_of(&self.cx, proof))
+        {
             return;
         }
         if let Message::Epoch(message) = message {
@@ -120,7 +127,8 @@ impl Validator {
         }
         let (active, is_peer) =
             (self.active_epoch(), self.peers.roster().contains(from) && !self.is_retired());
-        let is_member = self.peers.committee().contains(from);
+        // Nothing more is decided in an epoch whose committee has retired.
+        let is_member = self.peers.committee().contains(from) && !self.cx.is_retired(self.first_slot());
         let epoch = message.epoch().filter(|&epoch| match message {
             // Those of any epoch that we know can be checked.
             Message::Snapshot(_) => self.cx.chain.epoch(epoch).is_none(),
@@ -240,10 +248,12 @@ impl Validator {
     pub(super) fn on_epoch_checked(&mut self, checked: EpochChecked) {
         match self.boundary.on_checked(&mut self.cx, view!(self), checked) {
             Some(Output::Change(change)) => self.blocks.executor.on_change(&mut self.cx, change),
-            Some(Output::End(proof)) => self.activate(proof.boundary, Some(proof)),
+            Some(Output::End(proof)) if self.door.admits(&self.cx, end_of(&self.cx, &proof)) => {
+                self.activate(proof.boundary, Some(proof))
+            }
             Some(Output::Forger(peer)) => self.peers.ban(&mut self.cx, peer),
             Some(Output::Halt(halt)) => return self.halt(halt),
-            None => {}
+            Some(Output::End(_)) | None => {}
         }
         self.note_epochs();
     }
@@ -257,7 +267,7 @@ impl Validator {
             }
             Some(consensus::Output::Finalized(finality)) => {
                 previous.on_finalized(self.cx.now);
-                self.prove(finality);
+                self.prove(finality, Warrant::Signatures);
             }
             Some(consensus::Output::Forger(peer)) => self.peers.ban(&mut self.cx, peer),
             Some(consensus::Output::WantHeader(_)) => {}
@@ -341,6 +351,8 @@ impl Validator {
 
     /// Acts on the epochs that the chain has learnt of. The node may have extended it too.
     fn note_epochs(&mut self) {
+        // The block that announces an epoch is final in the one before.
+        self.cx.chain.on_begun(self.cx.chain.latest_epoch().number.saturating_sub(1));
         if self.boundary.log_epochs(&mut self.cx) {
             self.blocks.executor.on_changes(&mut self.cx);
         }
@@ -440,7 +452,8 @@ impl Validator {
         }
         let votor = self.epoch.consensus.votor();
         let boundary = self.blocks.held().executed_header(self.ledger().tip(), votor.finalized())?;
-        let finality = Some(votor).filter(|_| self.cx.chain.is_boundary(&boundary))?.finality()?;
+        let has_passed = boundary.slot == self.cx.tip_slot || self.door.admits_block(&self.cx, &self.blocks, votor.finalized());
+        let finality = Some(votor).filter(|_| has_passed && self.cx.chain.is_boundary(&boundary))?.finality()?;
         Some(EndProof { boundary, suffix: None, finality })
     }
 }
@@ -487,7 +500,7 @@ impl Validator {
         self.blocks.executor.on_ended(&mut self.cx, block);
         if let Some(proof) = proof {
             if proof.suffix.is_none() {
-                self.prove(proof.finality.clone());
+                self.prove(proof.finality.clone(), Warrant::Tied);
             }
             self.boundary.on_ended(&mut self.cx, view!(self), proof, committee.leader(first_slot));
         }

@@ -3,12 +3,19 @@
 use tidewater_chain::ValidatorId;
 use tidewater_snapshot::{Done, Message};
 
+use super::admission::state_in;
 use crate::replies::Question;
 use crate::snapshots::Output;
 use crate::{Command, Counter, Halt, Validator};
 
 impl Validator {
     pub(super) fn on_snapshot_message(&mut self, from: ValidatorId, message: Message) {
+        if let Message::Certificate(it) = &message
+            && !self.snapshots.is_ours(&it.manifest)
+            && !self.hear_word(from, state_in(&self.cx, it))
+        {
+            return;
+        }
         let Self { cx, peers, snapshots, repair, .. } = self;
         match message {
             Message::Want(request) => repair.want_snapshot(cx, snapshots, from, request),
@@ -38,6 +45,14 @@ impl Validator {
     }
 
     pub(super) fn on_snapshot_work(&mut self, done: Done) {
+        let done = match done {
+            Done::Certified(it)
+                if !self.snapshots.is_ours(&it.manifest) && !self.door.admits(&self.cx, state_in(&self.cx, &it)) =>
+            {
+                Done::Forged(Vec::new())
+            }
+            done => done,
+        };
         match self.snapshots.on_done(&mut self.cx, done) {
             None => {}
             Some(Output::Forgers(forgers)) => {

@@ -20,6 +20,8 @@ enum Stage {
     /// newer one does not put that off, or one who can finish none would never fetch a block.
     Fetching(Box<Download>, Time),
     Restoring(Box<Header>),
+    /// It is still being restored, but whatever comes of that is of no use.
+    Abandoned,
     /// It is not taken before this time.
     Restored(Box<Ledger>, Time),
 }
@@ -46,7 +48,7 @@ impl Joiner {
     pub(super) fn arriving(&self, cx: &Context) -> Option<Header> {
         match &self.stage {
             _ if self.is_last_resort => None,
-            Stage::Idle => None,
+            Stage::Idle | Stage::Abandoned => None,
             Stage::Fetching(download, until) => {
                 (cx.now < *until && is_moving(cx, download)).then_some(download.manifest().header)
             }
@@ -77,6 +79,25 @@ impl Joiner {
         if let Stage::Fetching(download, _) = &mut self.stage {
             download.on_busy(from, request);
         }
+    }
+
+    /// Gives up the snapshot in hand, if its last block passes the `test`.
+    pub(super) fn abandon_if(&mut self, test: impl Fn(&Header) -> bool) {
+        self.stage = match &self.stage {
+            Stage::Fetching(download, _) if test(&download.manifest().header) => Stage::Idle,
+            Stage::Restoring(header) if test(header) => Stage::Abandoned,
+            Stage::Restored(ledger, _) if test(ledger.tip()) => Stage::Idle,
+            _ => return,
+        };
+    }
+
+    /// Says whether the restoring that has just ended was given up.
+    pub(super) fn end_abandoned(&mut self) -> bool {
+        let is_abandoned = matches!(self.stage, Stage::Abandoned);
+        if is_abandoned {
+            self.stage = Stage::Idle;
+        }
+        is_abandoned
     }
 
     /// The network may only just have healed, so before a last resort the block gets time to come too.
@@ -112,7 +133,7 @@ impl Joiner {
         if lag == 0 || tip.height != self.waiting.0 || is_cut_short || is_alone() {
             self.waiting = (tip.height, cx.now);
         }
-        if self.is_last_resort && !self.is_stuck(cx) && !matches!(self.stage, Stage::Restoring(_)) {
+        if self.is_last_resort && !self.is_stuck(cx) && !matches!(self.stage, Stage::Restoring(_) | Stage::Abandoned) {
             self.stage = Stage::Idle;
         }
         self.give_up_if_due(cx);
@@ -162,7 +183,7 @@ impl Joiner {
                     cx.effects.send(peer, Message::Snapshot(tidewater_snapshot::Message::Want(request)));
                 }
             }
-            Stage::Idle | Stage::Restoring(_) | Stage::Restored(..) => {}
+            Stage::Idle | Stage::Restoring(_) | Stage::Abandoned | Stage::Restored(..) => {}
         }
     }
 
@@ -191,7 +212,7 @@ impl Joiner {
                 let grace = if is_promising { cx.chain.snapshot_blocks() } else { 0 };
                 manifest.header.height > download.manifest().header.height + grace
             }
-            Stage::Restoring(_) | Stage::Restored(..) => false,
+            Stage::Restoring(_) | Stage::Abandoned | Stage::Restored(..) => false,
         }
     }
 
@@ -201,9 +222,12 @@ impl Joiner {
 }
 
 /// The most blocks that are fetched one by one from the height `tip`. After a leap every old block must be rebuilt, so it
-/// is only for one who lacks more than it has, or more than it would keep.
+/// is only for one who lacks more than it has, or more than it would keep. Or for one whose next blocks a retired committee has
+/// signed, for it would first have to fetch and hold every header down to those.
 fn longest_walk(cx: &Context, tip: Height) -> Height {
-    tip.min(cx.tuning.retained_blocks).max(cx.chain.snapshot_blocks())
+    let is_retired = cx.is_retired(cx.chain.timeline().next(cx.tip_slot));
+    let worth = if is_retired { 0 } else { tip.min(cx.tuning.retained_blocks) };
+    worth.max(cx.chain.snapshot_blocks())
 }
 
 fn is_moving(cx: &Context, download: &Download) -> bool {

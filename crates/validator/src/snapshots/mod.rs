@@ -8,7 +8,7 @@ mod round;
 
 use std::sync::Arc;
 
-use tidewater_chain::{Header, Height, SnapshotCertificate, ValidatorId};
+use tidewater_chain::{Header, Height, Manifest, SnapshotCertificate, ValidatorId};
 use tidewater_ledger::Ledger;
 use tidewater_snapshot::{Attestation, Certified, Done, Fragment, Image, Message, Request, Tally, Work};
 
@@ -80,6 +80,11 @@ impl Snapshots {
     /// The last block of a snapshot that is on its way. Fetching the blocks below it would be a waste.
     pub(crate) fn arriving(&self, cx: &Context) -> Option<Header> {
         self.joiner.arriving(cx)
+    }
+
+    /// Whether we have worked out this very state, and wait for its certificate.
+    pub(crate) fn is_ours(&self, manifest: &Manifest) -> bool {
+        matches!(&self.own, Own::Attesting(image, _) if image.manifest() == *manifest)
     }
 
     fn best_height(&self) -> Height {
@@ -162,6 +167,7 @@ impl Snapshots {
                 forgers.iter().for_each(|&forger| self.tally.remove(forger));
                 return Some(Output::Forgers(forgers));
             }
+            Done::Restored(_) | Done::UnknownEpoch | Done::Unsound(_) if self.joiner.end_abandoned() => {}
             Done::Restored(ledger) => self.joiner.on_restored(cx, ledger),
             Done::UnknownEpoch => (self.joiner, self.lacks_epoch) = (Joiner::default(), true),
             Done::Loaded(found) => {
@@ -171,6 +177,13 @@ impl Snapshots {
             Done::Unsound(header) => return Some(Output::Diverged(*header)),
         }
         self.shelve(cx)
+    }
+
+    /// Gives up any snapshot above our tip whose signers have retired.
+    pub(crate) fn forget_untied(&mut self, cx: &Context) {
+        let is_untied = |header: &Header| header.slot > cx.tip_slot && cx.is_retired(header.slot);
+        self.best.take_if(|it| is_untied(&it.manifest.header));
+        self.joiner.abandon_if(is_untied);
     }
 
     pub(crate) fn take_lack_of_epoch(&mut self) -> bool {

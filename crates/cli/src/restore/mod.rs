@@ -1,39 +1,42 @@
 //! Brings a running validator the blocks that its peers have lost.
 
+mod sources;
+
 use std::ops::{Range, RangeInclusive};
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
-use anyhow::{Context, Result, anyhow, bail, ensure};
+use anyhow::{Result, anyhow, bail, ensure};
 use futures_util::{StreamExt, stream};
 use serde_json::json;
-use tidewater_api::Code;
+use tidewater_api::FinalBlock;
 use tidewater_chain::Height;
-use tidewater_client::{Client, Endpoint, ProvenBlock, within};
+use tidewater_client::Endpoint;
 use tidewater_node::{
-    Config, awaited_block, cut_off_blocks, restore_block, restore_epoch, stored_height, wanted_blocks,
+    Config, awaited_block, cut_off_blocks, restore_block, restore_epoch, stored_height, tie_parent, tie_start, wanted_blocks,
 };
 use tokio::task::spawn_blocking;
 
+use self::sources::{Sources, is_busy};
 use crate::connection::UrlParser;
 use crate::files;
 use crate::output::{Output, spinner};
 
 /// So many blocks are fetched at once.
 const AT_ONCE: usize = 4;
+const HEADERS_AT_ONCE: usize = 16;
 const PATIENCE: Duration = Duration::from_secs(10);
-/// A source that is busy, or a validator that has no room, is asked again after this. The source is so many times.
+/// A source that is busy, or a validator that has no room, is asked again after this.
 const PAUSE: Duration = Duration::from_secs(1);
-const BUSY_RETRIES: u32 = 30;
 /// A validator that has made no room in this long is given up on.
 const ROOM_PATIENCE: Duration = Duration::from_secs(1800);
 
 /// Give a running validator the old blocks that its peers can no longer rebuild
 ///
 /// Run this if `tidewater status` says so, on the validator's machine, as its user or root. It fetches the blocks of which the
-/// validator lacks its share, and those that damage has cut off from its chain. It checks each against the genesis, so the source
-/// need not be trusted. The validator then serves them, and the other validators make their shares from it.
+/// validator lacks its share, and those that damage has cut off from its chain. The validator checks each against its own chain, so
+/// the source need not be trusted. The validator then serves them, and the other validators make their shares from it.
 /// It is safe to stop this command, and to run it again.
 #[derive(clap::Args)]
 #[command(
@@ -61,16 +64,16 @@ fn parse_heights(text: &str) -> Result<RangeInclusive<Height>> {
 impl Restore {
     pub(crate) async fn run(self, out: Output) -> Result<()> {
         let Config { genesis, data_dir, .. } = Config::load(&self.config)?;
-        let client = Client::new(Arc::new(files::read_chain(&genesis)?), self.from.clone());
+        let sources = Sources::new(files::read_chain(&genesis)?, self.from.clone());
         let (mut next, last) = self.heights.clone().unwrap_or(1..=Height::MAX).into_inner();
         let spinner = spinner("Restoring blocks");
         let (mut restored, mut missed, mut first_failure) = (0, 0, None);
         // One that has not caught up may be waiting for the very block that a dead source cannot give.
         if awaited_block(&data_dir)?.is_some() {
-            self.require_a_source(&client).await?;
-            restore_epochs(&client, &data_dir).await?;
+            sources.require_one().await?;
+            sources.epochs().await.iter().try_for_each(|proof| restore_epoch(&data_dir, proof))?;
         }
-        let (rejoined, source_end) = restore_chain(&client, &data_dir, out).await?;
+        let (rejoined, source_end) = restore_chain(&sources, &data_dir, out).await?;
         let with_source_end = |error: anyhow::Error| match &source_end {
             Some(failure) => anyhow!("{error:#}. Its next block has not come from the sources: {failure:#}"),
             None => error,
@@ -82,7 +85,7 @@ impl Restore {
             next = volume.end() + 1;
             let blocks = next - volume.start();
             spinner.set_message(format!("Restoring blocks from height {}", volume.start()));
-            let (brought, failure) = self.restore_volume(&client, &data_dir, volume, out).await?;
+            let (brought, failure) = self.restore_volume(&sources, &data_dir, volume, out).await?;
             restored += brought;
             if let Some(failure) = failure {
                 missed += blocks - brought;
@@ -107,7 +110,7 @@ impl Restore {
             }
             let tip = stored_height(&data_dir)?;
             let (brought, failure) =
-                restore_blocks(&client, &data_dir, &mut (next..=last.min(tip)), 1, out).await?;
+                restore_blocks(&sources, &data_dir, &mut (next..=last.min(tip)), 1, out).await?;
             let beyond = (tip < last).then(|| anyhow!("the validator's chain ends at height {tip}"));
             (restored, next, first_failure) =
                 (restored + brought, (next + brought).min(tip + 1), failure.or(beyond));
@@ -135,7 +138,7 @@ impl Restore {
     /// Gives how many it brought, and the sources' first failure.
     async fn restore_volume(
         &self,
-        client: &Client,
+        sources: &Sources,
         data_dir: &Path,
         mut heights: RangeInclusive<Height>,
         out: Output,
@@ -143,10 +146,10 @@ impl Restore {
         let (mut restored, mut first_failure) = (0, None);
         loop {
             // Each failure may take many seconds.
-            let (brought, failure) = restore_blocks(client, data_dir, &mut heights, AT_ONCE, out).await?;
+            let (brought, failure) = restore_blocks(sources, data_dir, &mut heights, AT_ONCE, out).await?;
             // A source that lacks some blocks is worth going on with, but no other.
             if failure.is_some() {
-                self.require_a_source(client).await?;
+                sources.require_one().await?;
             }
             (restored, first_failure) = (restored + brought, first_failure.or(failure));
             if heights.is_empty() || self.heights.is_none() {
@@ -154,43 +157,19 @@ impl Restore {
             }
         }
     }
-
-    /// Fails unless some source answers, and is of this chain.
-    async fn require_a_source(&self, client: &Client) -> Result<()> {
-        let mut faults = Vec::new();
-        for source in &self.from {
-            faults.push(match within(PATIENCE, source.status()).await {
-                Ok(status) if status.chain_id == client.chain().id() => return Ok(()),
-                Ok(_) => format!("{source} is a node of another chain"),
-                Err(fault) => format!("{source} {fault}"),
-            });
-        }
-        bail!("no source can be used: {}", faults.join("; "))
-    }
-}
-
-/// Brings the changes of committee that the validator does not know.
-async fn restore_epochs(client: &Client, data_dir: &Path) -> Result<()> {
-    // If that fails, so does the first block that needs one, and says why.
-    let _ = client.sync_epochs().await;
-    client
-        .chain()
-        .epochs()
-        .filter_map(|it| it.proof.as_deref())
-        .try_for_each(|proof| restore_epoch(data_dir, proof))
 }
 
 /// The heights that have come, and why the sources did not give the next, if the validator awaited it.
 type Brought = (Range<Height>, Option<anyhow::Error>);
 
 /// Brings the blocks that damage has cut off from the validator's chain.
-async fn restore_chain(client: &Client, data_dir: &Path, out: Output) -> Result<Brought> {
+async fn restore_chain(sources: &Sources, data_dir: &Path, out: Output) -> Result<Brought> {
     let (mut heights, mut failure) = (0..0, None);
     if let Some(mut cut_off) = cut_off_blocks(data_dir)? {
         heights = *cut_off.start()..cut_off.end() + 1;
-        (_, failure) = restore_blocks(client, data_dir, &mut cut_off, 1, out).await?;
+        (_, failure) = restore_blocks(sources, data_dir, &mut cut_off, 1, out).await?;
     }
-    let (awaited, source_end) = restore_awaited(client, data_dir, out).await?;
+    let (awaited, source_end) = restore_awaited(sources, data_dir, out).await?;
     heights = if heights.is_empty() { awaited } else { heights.start..heights.end.max(awaited.end) };
     if heights.is_empty() {
         return Ok((heights, source_end));
@@ -210,12 +189,12 @@ async fn restore_chain(client: &Client, data_dir: &Path, out: Output) -> Result<
 }
 
 /// Brings the blocks after the validator's last, until it has caught up or the sources have no more.
-async fn restore_awaited(client: &Client, data_dir: &Path, out: Output) -> Result<Brought> {
+async fn restore_awaited(sources: &Sources, data_dir: &Path, out: Output) -> Result<Brought> {
     let Some(first) = awaited_block(data_dir)? else { return Ok((0..0, None)) };
     let mut next = first;
     // One that has got ahead of us has its blocks from peers.
     while awaited_block(data_dir)?.is_some_and(|it| it <= next) {
-        if let (_, Some(failure)) = restore_blocks(client, data_dir, &mut (next..=next), 1, out).await? {
+        if let (_, Some(failure)) = restore_blocks(sources, data_dir, &mut (next..=next), 1, out).await? {
             return Ok((first..next, Some(failure)));
         }
         next += 1;
@@ -226,25 +205,25 @@ async fn restore_awaited(client: &Client, data_dir: &Path, out: Output) -> Resul
 /// Stops after `most_failures` in a row, and leaves the `heights` that it has not tried. Gives how many it brought, and the
 /// sources' first failure.
 async fn restore_blocks(
-    client: &Client,
+    sources: &Sources,
     data_dir: &Path,
     heights: &mut RangeInclusive<Height>,
     most_failures: usize,
     out: Output,
 ) -> Result<(u64, Option<anyhow::Error>)> {
-    let mut blocks = stream::iter(heights.clone()).map(|height| fetch(client, height)).buffered(AT_ONCE);
+    let mut blocks = stream::iter(heights.clone()).map(|height| sources.block(height)).buffered(AT_ONCE);
     let (mut brought, mut failures, mut first_failure) = (0, 0, None);
     while failures < most_failures
         && let Some(block) = blocks.next().await
     {
         heights.next();
-        match block {
-            Ok(block) => {
-                let data_dir = data_dir.to_owned();
-                spawn_blocking(move || hand_over(&data_dir, &block, out)).await??;
-                (brought, failures) = (brought + 1, 0);
-            }
-            Err(failure) if failure.downcast_ref().is_some_and(is_busy) => {
+        let outcome = match block {
+            Ok(block) => bring(sources, data_dir, block, out).await?,
+            Err(failure) => Err(failure),
+        };
+        match outcome {
+            Ok(()) => (brought, failures) = (brought + 1, 0),
+            Err(failure) if is_busy(&failure) => {
                 return Err(failure.context(
                     "a source has been busy for half a minute, and no other has the block; run this again",
                 ));
@@ -258,33 +237,34 @@ async fn restore_blocks(
     Ok((brought, first_failure))
 }
 
-fn is_busy(error: &tidewater_client::Error) -> bool {
-    error.heard(Code::Busy)
-}
-
-async fn fetch(client: &Client, height: Height) -> Result<ProvenBlock> {
-    let client = client.clone();
-    // A task, so that it does not time out while the validator has no room for an earlier block.
-    let answer = tokio::spawn(async move {
-        let mut answer = client.block(height).await;
-        for _ in 0..BUSY_RETRIES {
-            if !answer.as_ref().is_err_and(is_busy) {
-                break;
+/// Hands over a block. If the validator has nothing that ties it yet, it is first shown the headers down from what it has. The inner
+/// error is the sources'.
+async fn bring(sources: &Sources, data_dir: &Path, block: FinalBlock, out: Output) -> Result<Result<()>> {
+    let (height, block) = (block.proof.header.height, Arc::new(block));
+    let offer = || {
+        let (data_dir, block) = (data_dir.to_owned(), block.clone());
+        spawn_blocking(move || hand_over(&data_dir, &block, out))
+    };
+    let Err(refusal) = offer().await? else { return Ok(Ok(())) };
+    let Some(start) = tie_start(data_dir, height).ok().filter(|&it| it > height) else { return Err(refusal) };
+    let mut proofs = stream::iter((height + 1..=start).rev()).map(|it| sources.proof(it)).buffered(HEADERS_AT_ONCE);
+    while let Some(proof) = proofs.next().await {
+        match proof {
+            Ok(proof) => tie_parent(data_dir, &proof)?,
+            Err(failure) => {
+                return Ok(Err(failure.context(format!(
+                    "the committee of block {height} has retired, so every header from there to height {start} must tie it to \
+                     the validator's chain"
+                ))));
             }
-            tokio::time::sleep(PAUSE).await;
-            answer = client.block(height).await;
         }
-        answer
-    });
-    answer
-        .await?
-        .with_context(|| format!("block {height}"))?
-        .ok_or_else(|| anyhow!("no source has reached block {height}"))
+    }
+    offer().await?.map(Ok)
 }
 
-fn hand_over(data_dir: &Path, block: &ProvenBlock, out: Output) -> Result<()> {
+fn hand_over(data_dir: &Path, block: &FinalBlock, out: Output) -> Result<()> {
     let (began, mut has_told) = (Instant::now(), false);
-    while !restore_block(data_dir, block.block(), block.proof())? {
+    while !restore_block(data_dir, block)? {
         if !std::mem::replace(&mut has_told, true) {
             out.waiting("The validator has no room for more until its peers have made their shares of these. Waiting.");
         }

@@ -1,0 +1,84 @@
+//! All that `restore` asks of its sources.
+
+use std::sync::Arc;
+
+use anyhow::{Context, Result, anyhow, bail};
+use tidewater_api::{Code, FinalBlock};
+use tidewater_chain::{Chain, EpochChangeProof, FinalityProof, Height};
+use tidewater_client::{Client, Endpoint, Error, within};
+
+use super::{PATIENCE, PAUSE};
+
+/// A source that is busy is asked again so many times.
+const BUSY_RETRIES: u32 = 30;
+
+/// The validator checks whatever they give.
+#[derive(Clone)]
+pub(super) struct Sources {
+    client: Client,
+    nodes: Vec<Endpoint>,
+}
+
+impl Sources {
+    pub(super) fn new(chain: Chain, nodes: Vec<Endpoint>) -> Self {
+        Self { client: Client::new(Arc::new(chain), nodes.clone()), nodes }
+    }
+
+    /// Fails unless some source answers, and is of this chain.
+    pub(super) async fn require_one(&self) -> Result<()> {
+        let mut faults = Vec::new();
+        for source in &self.nodes {
+            faults.push(match within(PATIENCE, source.status()).await {
+                Ok(status) if status.chain_id == self.client.chain().id() => return Ok(()),
+                Ok(_) => format!("{source} is a node of another chain"),
+                Err(fault) => format!("{source} {fault}"),
+            });
+        }
+        bail!("no source can be used: {}", faults.join("; "))
+    }
+
+    /// The changes of committee that they know, in order.
+    pub(super) async fn epochs(&self) -> Vec<Arc<EpochChangeProof>> {
+        // If that fails, so does the first block that needs one, and says why.
+        let _ = self.client.sync_epochs().await;
+        self.client.chain().epochs().filter_map(|it| it.proof.clone()).collect()
+    }
+
+    /// The block at `height`, with its transfers.
+    pub(super) async fn block(&self, height: Height) -> Result<FinalBlock> {
+        let block = self.fetch(height, move |client| async move { client.block(height).await }).await?;
+        Ok(FinalBlock { proof: block.proof().clone(), transfers: Some(block.block().body().transfers().to_vec()) })
+    }
+
+    /// The same without them.
+    pub(super) async fn proof(&self, height: Height) -> Result<FinalityProof> {
+        self.fetch(height, move |client| async move { client.proof(height).await }).await
+    }
+
+    async fn fetch<T: Send + 'static, F: Future<Output = Result<Option<T>, Error>> + Send>(
+        &self,
+        height: Height,
+        ask: impl Fn(Client) -> F + Send + 'static,
+    ) -> Result<T> {
+        let client = self.client.clone();
+        // A task, so that it does not time out while the validator has no room for an earlier block.
+        let answer = tokio::spawn(async move {
+            for _ in 0..BUSY_RETRIES {
+                match ask(client.clone()).await {
+                    Err(error) if error.heard(Code::Busy) => tokio::time::sleep(PAUSE).await,
+                    answer => return answer,
+                }
+            }
+            ask(client).await
+        });
+        answer
+            .await?
+            .with_context(|| format!("block {height}"))?
+            .ok_or_else(|| anyhow!("no source has reached block {height}"))
+    }
+}
+
+/// Whether a source that might have had the block was busy for all that time.
+pub(super) fn is_busy(failure: &anyhow::Error) -> bool {
+    failure.downcast_ref().is_some_and(|error: &Error| error.heard(Code::Busy))
+}
