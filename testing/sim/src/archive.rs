@@ -144,9 +144,13 @@ impl World<'_> {
                 questions.push(question);
             }
             Errand::Mend(block) => archivist.mend(now, block),
+            Errand::Restore(block, proof) => match archivist.admit(&disk, &proof) {
+                Ok(()) => out.push(Output::Block(block, Some(Box::new(proof.finality)))),
+                Err(_) => self.oracle.paths.reach("retired keys: a restored block is refused"),
+            },
         }
         let is_released = host.honest && archivist.stock(now).is_released();
-        for volume in std::mem::take(&mut disk.published) {
+        for volume in std::mem::take(&mut disk.published).into_iter().filter(|_| !host.is_ghost) {
             let shares = archivist.shares(&disk, volume);
             self.oracle.archives.on_published(host.id, volume, shares, &mut self.oracle.paths)?;
         }
@@ -188,7 +192,9 @@ impl World<'_> {
                 self.send(index, &[to], messages.into_iter().map(Message::Archive).collect())
             }
             Output::Block(block, finality) => {
-                self.oracle.on_archived(&block)?;
+                if !host.is_ghost {
+                    self.oracle.on_archived(&block)?;
+                }
                 self.handle(index, Event::Archived(block, finality))
             }
             Output::DropBelow(height) => {

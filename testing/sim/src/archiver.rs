@@ -1,8 +1,10 @@
 //! A simulated validator's archivist, and what comes to it.
 
+use std::sync::Arc;
+
 use rand::Rng;
 use tidewater_archive::{self as archive, Archivist, Question, Setup};
-use tidewater_chain::{BlockId, ValidatorId};
+use tidewater_chain::{Block, BlockId, FinalityProof, ValidatorId};
 use tidewater_liars::LyingArchivist;
 use tidewater_scenario::lie::Lie;
 use tidewater_scenario::seed;
@@ -43,4 +45,6 @@ pub(super) enum Errand {
     Message(ValidatorId, archive::Message),
     Ask(Question),
     Mend(BlockId),
+    /// The operator brings a block that the chain lacks, with its own certificates.
+    Restore(Arc<Block>, Box<FinalityProof>),
 }

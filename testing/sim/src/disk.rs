@@ -143,6 +143,16 @@ impl Disk {
         }
     }
 
+    /// All that is durable, on another machine whose anchor vouches for it.
+    pub(super) fn copy(&self) -> Self {
+        let (log, stamps) = (self.log[..self.synced].to_vec(), self.stamps[..self.synced].to_vec());
+        let (anchor, shelf) = (Anchor::at(&stamps, None), self.shelf.clone());
+        let mut copy = Self { log, stamps, last_stamp: self.last_stamp, anchor, shelf, ..Self::new(&self.chain) };
+        copy.shelf.lose_power();
+        copy.reindex();
+        copy
+    }
+
     pub(super) fn len(&self) -> usize {
         self.log.len()
     }
@@ -198,6 +208,11 @@ impl Disk {
 
     fn final_at(&self, height: Height) -> Option<&Final> {
         self.finals.get(height.checked_sub(self.base() + 1)? as usize)
+    }
+
+    /// A block that has become final here, even if it has been dropped since.
+    pub(super) fn ever_final(&self, height: Height) -> Option<&Final> {
+        self.final_at(height).or(self.earlier.get(&height))
     }
 
     /// The first block that it holds whole.

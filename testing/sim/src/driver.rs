@@ -133,8 +133,10 @@ impl World<'_> {
         if matches!(command, Command::Final { .. }) && self.hosts[index].commit_time > 0 {
             self.pause(index, self.free_at(index) + self.hosts[index].commit_time);
         }
-        if let Command::Write(record) = &command {
-            self.watch_epochs(record)?;
+        match &command {
+            Command::Write(record) if self.hosts[index].is_ghost => self.watch_ghost(record),
+            Command::Write(record) => self.watch_epochs(record)?,
+            _ => {}
         }
         let host = &mut self.hosts[index];
         match command {
@@ -230,11 +232,11 @@ impl World<'_> {
                 && to.contains(&id)
                 && let Some((wire, delay)) = self.network.transit(index, receiver, &mut self.rng)
             {
-                let input = Input::Datagrams {
-                    from,
-                    messages: self.share(index, receiver, &messages),
-                    spared: false,
-                };
+                let messages = self.share(index, receiver, &messages);
+                if self.hosts[index].is_ghost && self.hosts[receiver].validator().is_some() && self.hosts[receiver].honest {
+                    messages.iter().for_each(|it| self.note_haunting(it));
+                }
+                let input = Input::Datagrams { from, messages, spared: false };
                 let arrives_at = self.late(self.free_at(index) + wire, delay);
                 self.agenda.add(arrives_at, Happening::Input(receiver, None, input));
             }
@@ -244,6 +246,9 @@ impl World<'_> {
 
     /// Those of `messages` that one host does not withhold from the other.
     fn share(&self, from: HostId, to: HostId, messages: &Rc<[Message]>) -> Rc<[Message]> {
+        if self.plan.haunting().is_some() {
+            return messages.iter().filter(|it| self.passes_haunting(from, to, it)).cloned().collect();
+        }
         if self.hosts[from].honest || !self.hosts[to].honest || self.withholding == Withholding::NOTHING {
             return messages.clone();
         }

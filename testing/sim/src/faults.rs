@@ -21,6 +21,8 @@ pub(super) enum Fault {
     Restart(HostId, Option<Mishap>),
     /// Its disk is copied, for [`Mishap::Old`].
     BackUp(HostId),
+    /// The disks of the keys that are to retire are copied, for their ghosts.
+    LeakKeys,
     /// A final block on its disk turns out to be damaged.
     Rot(HostId),
     /// A bit of one of its shares flips.

@@ -51,6 +51,8 @@ pub(super) struct Process {
 pub(super) struct Host {
     pub(super) id: ValidatorId,
     pub(super) honest: bool,
+    /// It runs a leaked key on a false chain. See [`crate::haunting`].
+    pub(super) is_ghost: bool,
     pub(super) disk: Disk,
     pub(super) process: Option<Process>,
     /// Counts crashes, so that one life's jobs and syncs do not come back to the next.
@@ -68,6 +70,7 @@ impl Host {
         Self {
             id,
             honest: !plan.byzantine.contains(&id),
+            is_ghost: false,
             disk: Disk::new(&cluster.chain),
             process: None,
             life: 0,
@@ -86,12 +89,16 @@ impl Host {
         cluster: &Cluster,
         rng: &mut impl Rng,
     ) -> Recovered {
+        let truth = &cluster.chain;
         let own = plan.succession.as_ref().map(|_| cluster.as_known_to(self.id, &self.disk.epochs()));
         let cluster = own.as_ref().unwrap_or(cluster);
         let Cluster { chain, verifier, allocations, .. } = cluster;
         let ledger = Ledger::genesis(chain, allocations.clone(), rng.random()).expect("they are the chain's");
         let ledger = self.disk.replay(chain, ledger);
-        let (signer, recovered) = (cluster.signer(self.id), self.disk.open());
+        let (signer, mut recovered) = (cluster.signer(self.id), self.disk.open());
+        if let Some(haunting) = plan.haunting().filter(|it| it.sleeper == self.id && now > it.leak_at) {
+            haunting.warn(truth, chain, &mut recovered);
+        }
         let mut validator = Validator::new(Setup {
             chain: chain.clone(),
             me: self.id,

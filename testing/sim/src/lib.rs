@@ -21,6 +21,7 @@ mod faults;
 mod follower;
 mod following;
 pub mod forecast;
+mod haunting;
 mod host;
 mod meter;
 mod money;

@@ -20,6 +20,9 @@ impl World<'_> {
     /// Whether the host's keys are not known to be a member's yet, or have been switched off.
     pub(super) fn is_kept_down(&self, host: HostId) -> bool {
         let Some(succession) = &self.plan.succession else { return false };
+        if self.hosts[host].is_ghost {
+            return !self.are_ghosts_about();
+        }
         let is_founder = usize::from(self.hosts[host].id) < succession.founders.len();
         self.operators.stopped.contains(&host)
             || !(is_founder || self.operators.starts.get(&host).is_some_and(|&at| self.now >= at))
@@ -48,6 +51,9 @@ impl World<'_> {
             }
         }
         let Some(steps) = succession.changes.get(latest.number as usize) else { return Ok(()) };
+        if succession.haunting.as_ref().is_some_and(|it| self.now <= it.leak_at) {
+            return Ok(());
+        }
         let is_rival = succession.has_rivals && self.rng.random();
         let approved = self.operators.approved.entry((latest.number + 1, is_rival)).or_insert_with(|| {
             let mut unused = succession.stakes()[latest.number as usize].len()..;

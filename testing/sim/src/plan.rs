@@ -13,7 +13,7 @@ use tidewater_validator::Tuning;
 use super::faults::Fault;
 use super::money::MoneyPlan;
 use super::source::Source;
-use super::succession::Succession;
+use super::succession::{Haunting, Succession};
 use super::wall_clocks::WallClocks;
 use super::{HostId, MS, Micros, SECOND};
 
@@ -211,9 +211,17 @@ impl Plan {
         validators.into_iter().map(|&id| self.stakes[usize::from(id)]).sum()
     }
 
-    /// The validator that each machine runs. Twins' second machines come last.
+    /// The validator that each machine runs. Twins' second machines come after the others, and ghosts last.
     pub(super) fn hosts(&self) -> Vec<ValidatorId> {
         let twins = self.byzantine.iter().copied().filter(|_| self.lie.is_none());
-        (0..self.stakes.len() as ValidatorId).chain(twins).collect()
+        (0..self.stakes.len() as ValidatorId).chain(twins).chain(self.ghosts().iter().copied()).collect()
+    }
+
+    pub(super) fn haunting(&self) -> Option<&Haunting> {
+        self.succession.as_ref()?.haunting.as_ref()
+    }
+
+    pub(super) fn ghosts(&self) -> &[ValidatorId] {
+        self.haunting().map_or(&[], |it| &it.ghosts)
     }
 }

@@ -2,7 +2,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use tidewater_chain::{ApprovedProposal, BlockId, EpochNumber, Hash, Height, Slot, Stake, ValidatorId};
+use tidewater_chain::{ApprovedProposal, BlockId, EndProof, EpochNumber, Hash, Height, Slot, Stake, ValidatorId};
 
 use super::faults::Fault;
 use super::{HostId, Micros};
@@ -31,6 +31,41 @@ pub(super) enum Moment {
     Begun,
 }
 
+/// A kind of message by which a block can reach a validator.
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+pub(super) enum Route {
+    Epochs,
+    Live,
+    Repair,
+    Snapshots,
+    Archive,
+}
+
+/// How a sleeper learns that the last epoch has begun.
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+pub(super) enum Warning {
+    Sources,
+    TrustedHash,
+    Both,
+}
+
+/// What [retired keys](crate::haunting) do from the last epoch's first final block until the healing.
+#[derive(Debug, Clone)]
+pub(super) struct Haunting {
+    pub(super) sleeper: ValidatorId,
+    /// The keys that run a second time. One may be a present member's.
+    pub(super) ghosts: Vec<ValidatorId>,
+    /// When their disks are copied. No change is proposed before.
+    pub(super) leak_at: Micros,
+    pub(super) warning: Warning,
+    /// What the sleeper gets only from ghosts.
+    pub(super) jammed: Vec<Route>,
+    /// Whether only one ghost keeps its shares, so that their volumes seem all but lost.
+    pub(super) has_scraps: bool,
+    /// Whether the sleeper's operator restores blocks from them.
+    pub(super) restores: bool,
+}
+
 #[derive(Debug, Clone)]
 pub(super) struct Succession {
     pub(super) founders: Vec<Stake>,
@@ -48,6 +83,7 @@ pub(super) struct Succession {
     pub(super) released_stop: bool,
     /// Whether each proposal has a rival, which differs only in its expiry.
     pub(super) has_rivals: bool,
+    pub(super) haunting: Option<Haunting>,
 }
 
 impl Succession {
@@ -61,6 +97,7 @@ impl Succession {
             leavers_stop: false,
             released_stop: false,
             has_rivals: false,
+            haunting: None,
         }
     }
 
@@ -101,4 +138,6 @@ pub(super) struct Operators {
     /// When each host may first start, if it is a newcomer's.
     pub(super) starts: BTreeMap<HostId, Micros>,
     pub(super) stopped: BTreeSet<HostId>,
+    /// The ghosts' block at the boundary's height, with their certificates.
+    pub(super) forged_end: Option<EndProof>,
 }

@@ -76,8 +76,9 @@ pub(super) struct World<'a> {
 impl<'a> World<'a> {
     pub(super) fn new(plan: &'a Plan, cluster: &'a Cluster, tracing: bool) -> Self {
         let mut rng = seed::rng(plan.seed, "world", 0);
-        let hosts: Vec<_> =
+        let mut hosts: Vec<_> =
             plan.hosts().into_iter().map(|id| Host::new(id, plan, cluster, &mut rng)).collect();
+        hosts.iter_mut().rev().take(plan.ghosts().len()).for_each(|it| (it.honest, it.is_ghost) = (false, true));
         let mut agenda = Agenda::new();
         for host in 0..hosts.len() {
             agenda.add(rng.random_range(0..100 * MS), Happening::Fault(Fault::Restart(host, None)));
@@ -194,11 +195,12 @@ impl<'a> World<'a> {
         }
         self.confirm_disks()?;
         self.operate()?;
+        self.haunt()?;
         self.ask_archive()?;
         let honest = self.hosts.iter().filter(|host| host.honest);
         let running: Vec<_> = honest.filter_map(|host| Some((host.validator()?, &host.disk))).collect();
         let mut idle_liars = 0;
-        for host in &self.hosts {
+        for host in self.hosts.iter().filter(|it| !it.is_ghost) {
             let status = host.status(self.now);
             if host.honest && status.as_ref().is_some_and(|status| status.stall.is_some()) {
                 self.oracle.paths.reach("stall: reported");
@@ -276,6 +278,7 @@ impl<'a> World<'a> {
             }
             Fault::Restart(host, mishap) => self.restart(host, mishap)?,
             Fault::BackUp(host) => self.hosts[host].disk.back_up(),
+            Fault::LeakKeys => self.leak_keys(),
             Fault::Rot(host) => {
                 let disk = &mut self.hosts[host].disk;
                 let durable =

@@ -2,6 +2,7 @@
 
 mod epochs;
 mod faults;
+mod haunting;
 mod join;
 mod restore;
 mod schism;
@@ -71,6 +72,9 @@ pub(crate) const MONEY_SEEDS: Range<u64> = 7_000_000..8_000_000;
 /// In all of these the committee changes too, in an [`upheaval`].
 pub(crate) const UPHEAVAL_SEEDS: Range<u64> = 8_000_000..9_000_000;
 
+/// In all of these, and in no others, retired keys come back to mislead a sleeper. See [`haunting`].
+pub(crate) const HAUNTED_SEEDS: Range<u64> = 9_000_000..10_000_000;
+
 /// Each of these has the plan of the seed that is this range's start lower, on protocol 3. If its committee changes, half
 /// begin on that seed's protocol, and upgrade.
 pub(crate) const PROTOCOL_3_SEEDS: Range<u64> = 3_000_000_000..4_000_000_000;
@@ -86,6 +90,8 @@ impl Plan {
             return Self::draw_with_money(seed);
         } else if EPOCH_SEEDS.contains(&seed) {
             return epochs::draw(seed, &mut seed::rng(seed, "epochs", 0));
+        } else if HAUNTED_SEEDS.contains(&seed) {
+            return haunting::draw(seed, &mut seed::rng(seed, "haunting", 0));
         } else if UPHEAVAL_SEEDS.contains(&seed) {
             return upheaval::draw(seed, &mut seed::rng(seed, "upheaval", 0));
         }
