@@ -7,7 +7,8 @@ use std::sync::Arc;
 
 use rand_chacha::ChaCha8Rng;
 use tidewater_chain::{
-    Chain, Committee, Epoch, EpochNumber, Finality, FinalityProof, Header, Height, ValidatorId, Verifier,
+    Chain, Committee, Epoch, EpochNumber, Finality, FinalityProof, Hash, Header, Height, ValidatorId,
+    Verifier,
 };
 use tidewater_rotor::Time;
 
@@ -22,6 +23,12 @@ pub type Volume = u64;
 /// and every snapshot is of a volume's last block.
 pub fn volume_blocks(chain: &Chain) -> Height {
     (chain.replay_window() / 4).clamp(1, MAX_VOLUME_BLOCKS)
+}
+
+/// The hash of the block at `height`, if our disk has that block or its child outside the shares.
+pub(crate) fn held_hash(chain_id: &Hash, disk: &dyn Disk, height: Height) -> Option<Hash> {
+    let own = disk.header(height).map(|header| header.id(chain_id));
+    own.or_else(|| Some(disk.header(height + 1)?.parent)).map(|block| block.hash)
 }
 
 /// What changes only with the committee.

@@ -71,6 +71,26 @@ impl Label {
         writer.and_then(|&writer| Self::decode(&label, writer).ok()).ok_or(Flaw::Damaged)
     }
 
+    /// The hash of the block before its volume.
+    pub(crate) fn parent_hash(&self) -> Option<Hash> {
+        self.catalogue.manifest.headers.first().map(|header| header.parent.hash)
+    }
+
+    /// The labels of `volume` and of those before it, for as long as their headers lead to the block with the `last` hash.
+    pub(crate) fn run_to(
+        terms: &Terms,
+        disk: &dyn Disk,
+        volume: Volume,
+        last: Hash,
+    ) -> impl Iterator<Item = (Volume, Self)> {
+        (0..=volume).rev().scan(Some(last), move |last, volume| {
+            let label = Self::read(terms, disk, volume).ok()?;
+            (label.catalogue.manifest.last_hash(terms, volume)? == (*last)?).then_some(())?;
+            *last = label.parent_hash();
+            Some((volume, label))
+        })
+    }
+
     pub(crate) fn decode(mut bytes: &[u8], writer: ValidatorId) -> io::Result<Self> {
         let (catalogue, first) = <(Arc<Catalogue>, Part)>::deserialize(&mut bytes)?;
         let (epoch, share, mut parts): (EpochNumber, ShareId, Parts) =

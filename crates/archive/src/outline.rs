@@ -81,7 +81,9 @@ impl OutlineGathering {
         if !copy.improve(cx.terms, certificates) {
             return false;
         }
-        if matches!(copy.certificates.last(), Some(Some(_))) && !cx.terms.is_retired(copy.manifest.headers[0].height) {
+        if matches!(copy.certificates.last(), Some(Some(_)))
+            && !cx.terms.is_retired(copy.manifest.headers[0].height)
+        {
             self.last = Some(last);
         }
         self.copies.push((last, copy));

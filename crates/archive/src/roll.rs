@@ -167,7 +167,8 @@ impl Roll {
     /// Hashes tie a catalogue's headers, but not its index or its cells. For those, leavers are heard only when all committees
     /// that have begun since have answered.
     pub(crate) fn believed<'a>(&self, terms: &'a Terms) -> impl Iterator<Item = &'a Epoch> {
-        let (me, present, mut is_open) = (terms.me, terms.era().present.max(terms.chain.begun().number), true);
+        let (me, present, mut is_open) =
+            (terms.me, terms.era().present.max(terms.chain.begun().number), true);
         self.layout.keepers.iter().map_while(move |(epoch, committee)| {
             let answered = percent(committee, self.those(|_| true).chain([me]));
             std::mem::replace(&mut is_open, *epoch > present || answered >= ANSWERING_PERCENT)

@@ -7,8 +7,9 @@ use std::collections::BTreeMap;
 
 use tidewater_chain::{FinalityProof, Hash, Height, ProofError};
 
-use crate::context::Terms;
+use crate::context::{Terms, held_hash};
 use crate::label::Label;
+use crate::shelf::Shelf;
 use crate::{Disk, Volume};
 
 /// So many volumes above a block are searched for a share of our own. Each has its volume's headers.
@@ -21,14 +22,10 @@ pub enum Refusal {
     #[error(transparent)]
     Unproven(#[from] ProofError),
     /// Hashes tie another block to its height.
-    #[error("the chain has another block at height {0}, so retired keys have forged this one; use another source")]
+    #[error(
+        "the chain has another block at height {0}, so retired keys have forged this one; use another source"
+    )]
     Forged(Height),
-}
-
-/// The hash of the block at `height`, if our disk has that block or its child outside the shares.
-pub(crate) fn held_hash(chain_id: &Hash, disk: &dyn Disk, height: Height) -> Option<Hash> {
-    let own = disk.header(height).map(|header| header.id(chain_id));
-    own.or_else(|| Some(disk.header(height + 1)?.parent)).map(|block| block.hash)
 }
 
 /// The hashes that the operator's headers have shown, by height.
@@ -36,9 +33,11 @@ pub(crate) fn held_hash(chain_id: &Hash, disk: &dyn Disk, height: Height) -> Opt
 pub(crate) struct Ties(BTreeMap<Height, Hash>);
 
 impl Ties {
-    fn hash(&self, terms: &Terms, disk: &dyn Disk, height: Height) -> Option<Hash> {
+    fn hash(&self, terms: &Terms, (disk, shelf): (&dyn Disk, &Shelf), height: Height) -> Option<Hash> {
         let shelved = |height| {
-            Label::read(terms, disk, terms.volume_of(height)).ok().map(|it| it.catalogue.entry(height).0)
+            let volume = Some(terms.volume_of(height)).filter(|&it| !shelf.is_forged(it))?;
+            let label = Label::read(terms, disk, volume).ok()?;
+            label.catalogue.manifest.headers.iter().find(|it| it.height == height).copied()
         };
         (self.0.get(&height).copied())
             .or_else(|| held_hash(&terms.chain.id(), disk, height))
@@ -47,7 +46,7 @@ impl Ties {
     }
 
     /// The first block from `height` on that would pass as it is, if it is true.
-    pub(crate) fn start(&self, terms: &Terms, disk: &dyn Disk, height: Height) -> Height {
+    pub(crate) fn start(&self, terms: &Terms, (disk, shelf): (&dyn Disk, &Shelf), height: Height) -> Height {
         let (chain, volume) = (&terms.chain, terms.volume_of(height));
         let later = chain.epochs().skip(chain.epoch_at_height(height).number as usize);
         let signed = later.filter(|it| !chain.is_retired(it)).map(|it| it.first_height.max(height)).next();
@@ -60,17 +59,24 @@ impl Ties {
         let mut parents = Vec::from_iter(held.map(|it| it.saturating_sub(1)).chain([height]));
         parents.retain(|it| (height..passes).contains(it));
         parents.sort_unstable();
-        parents.into_iter().find(|&it| self.hash(terms, disk, it).is_some()).unwrap_or(passes)
+        parents.into_iter().find(|&it| self.hash(terms, (disk, shelf), it).is_some()).unwrap_or(passes)
     }
 
     /// Lets the block of `proof` pass, and with it its parent.
-    pub(crate) fn admit(&mut self, terms: &Terms, disk: &dyn Disk, proof: &FinalityProof) -> Result<(), Refusal> {
+    pub(crate) fn admit(
+        &mut self,
+        terms: &Terms,
+        (disk, shelf): (&dyn Disk, &Shelf),
+        proof: &FinalityProof,
+    ) -> Result<(), Refusal> {
         let (height, signed) = (proof.header.height, proof.verify(&*terms.verifier));
         if signed.is_err_and(|it| it != ProofError::Untied) {
             signed?;
         }
-        match self.hash(terms, disk, height) {
-            Some(hash) if hash != proof.header.id(&terms.chain.id()).hash => return Err(Refusal::Forged(height)),
+        match self.hash(terms, (disk, shelf), height) {
+            Some(hash) if hash != proof.header.id(&terms.chain.id()).hash => {
+                return Err(Refusal::Forged(height));
+            }
             Some(_) => {}
             None => _ = signed?,
         }

@@ -4,6 +4,7 @@
 use std::collections::HashMap;
 use std::sync::atomic::{AtomicU32, Ordering::Relaxed};
 use std::sync::{Mutex, PoisonError};
+use std::time::Duration;
 
 use crate::{Chain, Committee, Epoch, EpochNumber, Hash, ProofError, Slot, quorum};
 
@@ -11,6 +12,7 @@ use crate::{Chain, Committee, Epoch, EpochNumber, Hash, ProofError, Slot, quorum
 #[derive(Debug, Default)]
 pub(crate) struct Retirement {
     begun: AtomicU32,
+    presumed: AtomicU32,
     /// By the ids of a past and a present committee. A verdict sorts a committee, and every receipt needs one.
     verdicts: Mutex<HashMap<[Hash; 2], bool>>,
 }
@@ -47,9 +49,26 @@ impl Chain {
         self.retirement.begun.fetch_max(epoch, Relaxed);
     }
 
-    /// The latest known epoch that is known to have begun.
+    /// Has `epoch` count as begun until the next call. That is for a validator's trusted hash, which may be set too soon.
+    pub fn presume_begun(&self, epoch: EpochNumber) {
+        self.retirement.presumed.store(epoch, Relaxed);
+    }
+
+    /// The latest known epoch that is known or presumed to have begun.
     pub fn begun(&self) -> &Epoch {
+        let (sure, presumed) =
+            (self.surely_begun(), self.epoch(self.retirement.presumed.load(Relaxed).into()));
+        presumed.filter(|it| it.number > sure.number).unwrap_or(sure)
+    }
+
+    /// The same without any presumption, and so fit to be remembered.
+    pub fn surely_begun(&self) -> &Epoch {
         self.epoch(self.retirement.begun.load(Relaxed).into()).unwrap_or_else(|| self.latest_epoch())
+    }
+
+    /// A validator that has had no news for so long may have missed a whole change of committee.
+    pub fn long_absence(&self) -> Duration {
+        (self.slot_time() * self.activation_delay() as u32).max(Duration::from_secs(60))
     }
 
     /// Whether the signatures of the committee of `epoch` have ceased to prove anything.

@@ -89,7 +89,11 @@ impl Sources {
     pub(crate) async fn survey(&self) {
         let chain = self.epochs.chain();
         let ask = |source| begun_at(&self.epochs, source, Timing::of(chain).objection_wait());
-        join_all(self.nodes.iter().cloned().map(ask)).await.into_iter().flatten().for_each(|it| chain.on_begun(it));
+        join_all(self.nodes.iter().cloned().map(ask))
+            .await
+            .into_iter()
+            .flatten()
+            .for_each(|it| chain.on_begun(it));
     }
 
     /// Only the next change counts. Retired keys can prove a rival of a past one, and must not be able to stop us.

@@ -71,7 +71,8 @@ impl Door {
 
     /// To be called with each sign that the chain has gone beyond a ledger that has stood since `tip_since`.
     pub(crate) fn on_news(&mut self, cx: &mut Context, tip_since: Time) {
-        if matches!(self.survey, Survey::DoneAt(at) if cx.now >= at.max(tip_since) + cx.chain.long_absence()) {
+        if matches!(self.survey, Survey::DoneAt(at) if cx.now >= at.max(tip_since) + cx.chain.long_absence())
+        {
             self.survey = Survey::Awaited;
             cx.effects.note(Note::OutOfTouch);
         }
@@ -85,11 +86,6 @@ impl Door {
 
     pub(crate) fn awaits_survey(&self) -> bool {
         self.survey == Survey::Awaited
-    }
-
-    /// Whether good signatures for `slot` are enough.
-    pub(crate) fn admits_signed(&self, cx: &Context, slot: Slot) -> bool {
-        !self.awaits_survey() && !cx.is_retired(slot)
     }
 
     /// Whether good certificates of `block` count.

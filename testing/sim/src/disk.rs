@@ -147,7 +147,8 @@ impl Disk {
     pub(super) fn copy(&self) -> Self {
         let (log, stamps) = (self.log[..self.synced].to_vec(), self.stamps[..self.synced].to_vec());
         let (anchor, shelf) = (Anchor::at(&stamps, None), self.shelf.clone());
-        let mut copy = Self { log, stamps, last_stamp: self.last_stamp, anchor, shelf, ..Self::new(&self.chain) };
+        let mut copy =
+            Self { log, stamps, last_stamp: self.last_stamp, anchor, shelf, ..Self::new(&self.chain) };
         copy.shelf.lose_power();
         copy.reindex();
         copy

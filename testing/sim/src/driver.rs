@@ -233,7 +233,10 @@ impl World<'_> {
                 && let Some((wire, delay)) = self.network.transit(index, receiver, &mut self.rng)
             {
                 let messages = self.share(index, receiver, &messages);
-                if self.hosts[index].is_ghost && self.hosts[receiver].validator().is_some() && self.hosts[receiver].honest {
+                if self.hosts[index].is_ghost
+                    && self.hosts[receiver].validator().is_some()
+                    && self.hosts[receiver].honest
+                {
                     messages.iter().for_each(|it| self.note_haunting(it));
                 }
                 let input = Input::Datagrams { from, messages, spared: false };

@@ -6,12 +6,12 @@
 use tidewater_chain::{Chain, EndProof, FinalityProof, Record, Recovered, ValidatorId};
 use tidewater_validator::{EpochMessage, Event, Message};
 
+use super::HostId;
 use super::archiver::Errand;
 use super::host::Input;
 use super::oracle::Verdict;
 use super::succession::{Haunting, Moment, Route, Warning};
 use super::world::World;
-use super::HostId;
 
 impl Route {
     fn of(message: &Message) -> Self {
@@ -43,7 +43,8 @@ impl<'a> World<'a> {
     }
 
     pub(super) fn are_ghosts_about(&self) -> bool {
-        self.now < self.plan.heal_at && self.operators.passed.contains(&(self.plan.last_epoch(), Moment::Begun))
+        self.now < self.plan.heal_at
+            && self.operators.passed.contains(&(self.plan.last_epoch(), Moment::Begun))
     }
 
     /// Gives each ghost a copy of its key's disk.
@@ -79,11 +80,16 @@ impl<'a> World<'a> {
         let Some(haunting) = self.haunting().filter(|_| self.are_ghosts_about()) else { return Ok(()) };
         let sleeper = HostId::from(haunting.sleeper);
         let ghosts = Vec::from_iter((0..self.hosts.len()).filter(|&it| self.hosts[it].is_ghost));
-        let is_forged = |end: &&EndProof| self.cluster.chain.timeline().end_of(end.epoch()) != Some(end.boundary.slot);
+        let is_forged =
+            |end: &&EndProof| self.cluster.chain.timeline().end_of(end.epoch()) != Some(end.boundary.slot);
         if let Some(end) = self.operators.forged_end.as_ref().filter(is_forged).cloned() {
             for &ghost in &ghosts {
                 self.oracle.paths.reach("retired keys: a forged end is sent");
-                self.whisper(self.hosts[ghost].id, sleeper, Message::Epoch(EpochMessage::End(end.clone().into())))?;
+                self.whisper(
+                    self.hosts[ghost].id,
+                    sleeper,
+                    Message::Epoch(EpochMessage::End(end.clone().into())),
+                )?;
             }
         }
         for &ghost in ghosts.iter().filter(|_| haunting.has_scraps).skip(1) {
@@ -92,7 +98,8 @@ impl<'a> World<'a> {
         // The operator restores the sleeper's next block from a follower of the ghosts.
         let next = self.hosts[sleeper].disk.height() + 1;
         let forged = ghosts.iter().find_map(|&it| self.hosts[it].disk.ever_final(next));
-        let Some((block, finality)) = forged.and_then(|it| Some((it.block.clone(), it.finality.clone()?))) else {
+        let Some((block, finality)) = forged.and_then(|it| Some((it.block.clone(), it.finality.clone()?)))
+        else {
             return Ok(());
         };
         let proof = FinalityProof { header: *block.header(), descendants: Vec::new(), finality };
@@ -112,10 +119,12 @@ impl<'a> World<'a> {
         self.oracle.paths.reach(match message {
             Message::Certificate(_) | Message::Votes(_) => "retired keys: forged votes are sent",
             Message::Finality(_) => "retired keys: a forged old certificate is sent",
-            Message::Snapshot(tidewater_snapshot::Message::Certificate(_)) => "retired keys: a forged snapshot is offered",
-            Message::Archive(tidewater_archive::Message::Word(..) | tidewater_archive::Message::WordIn(..)) => {
-                "retired keys: a forged volume is offered"
+            Message::Snapshot(tidewater_snapshot::Message::Certificate(_)) => {
+                "retired keys: a forged snapshot is offered"
             }
+            Message::Archive(
+                tidewater_archive::Message::Word(..) | tidewater_archive::Message::WordIn(..),
+            ) => "retired keys: a forged volume is offered",
             _ => return,
         });
     }

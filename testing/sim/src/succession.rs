@@ -2,7 +2,9 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use tidewater_chain::{ApprovedProposal, BlockId, EndProof, EpochNumber, Hash, Height, Slot, Stake, ValidatorId};
+use tidewater_chain::{
+    ApprovedProposal, BlockId, EndProof, EpochNumber, Hash, Height, Slot, Stake, ValidatorId,
+};
 
 use super::faults::Fault;
 use super::{HostId, Micros};

@@ -78,7 +78,11 @@ impl<'a> World<'a> {
         let mut rng = seed::rng(plan.seed, "world", 0);
         let mut hosts: Vec<_> =
             plan.hosts().into_iter().map(|id| Host::new(id, plan, cluster, &mut rng)).collect();
-        hosts.iter_mut().rev().take(plan.ghosts().len()).for_each(|it| (it.honest, it.is_ghost) = (false, true));
+        hosts
+            .iter_mut()
+            .rev()
+            .take(plan.ghosts().len())
+            .for_each(|it| (it.honest, it.is_ghost) = (false, true));
         let mut agenda = Agenda::new();
         for host in 0..hosts.len() {
             agenda.add(rng.random_range(0..100 * MS), Happening::Fault(Fault::Restart(host, None)));

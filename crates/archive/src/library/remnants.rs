@@ -38,7 +38,9 @@ impl ProofGathering {
     pub(super) fn take(&mut self, cx: &Context, parcel: &[u8]) -> bool {
         let is_true = |it: &FinalityProof| {
             it.header.height == self.height
-                && it.verify_signed(&*cx.terms.verifier).is_ok_and(|block| self.hash.is_none_or(|it| it == block.hash))
+                && it
+                    .verify_signed(&*cx.terms.verifier)
+                    .is_ok_and(|block| self.hash.is_none_or(|it| it == block.hash))
         };
         borsh::from_slice(parcel).ok().filter(is_true).map(|proof| self.proof = Some(proof)).is_some()
     }

@@ -7,8 +7,8 @@ use tidewater_chain::{Hash, Height};
 
 use super::Library;
 use crate::Volume;
-use crate::context::Context;
-use crate::ties::{NEAR_VOLUMES, held_hash};
+use crate::context::{Context, held_hash};
+use crate::ties::NEAR_VOLUMES;
 
 /// How many volumes whose headers are here one question walks through.
 const STEPS: usize = 16;
@@ -32,16 +32,12 @@ impl Library {
     }
 
     fn known_last_hash(&mut self, cx: &mut Context, volume: Volume) -> Option<Hash> {
-        let (chain_id, next) = (cx.terms.chain.id(), volume + 1);
-        let own = |it: &mut Self, cx: &mut Context| {
-            let last = it.shelf.share(cx, volume).and_then(|it| it.label.catalogue.manifest.headers.last().copied());
-            last.map(|header| header.id(&chain_id).hash)
-                .or_else(|| Some(it.shelf.share(cx, next)?.label.catalogue.manifest.headers.first()?.parent.hash))
-        };
+        let (next, last) = (volume + 1, *cx.terms.heights(volume).end());
         (self.last_hashes.get(&volume).copied())
-            .or_else(|| held_hash(&chain_id, cx.disk, *cx.terms.heights(volume).end()))
+            .or_else(|| held_hash(&cx.terms.chain.id(), cx.disk, last))
             .or_else(|| Some(self.catalogues.peek(next)?.manifest.headers.first()?.parent.hash))
-            .or_else(|| own(self, cx))
+            .or_else(|| self.shelf.share(cx, next)?.label.parent_hash())
+            .or_else(|| self.shelf.share(cx, volume)?.label.catalogue.manifest.last_hash(cx.terms, volume))
     }
 
     /// The first volume after `volume` whose headers can pass without those of a later one.

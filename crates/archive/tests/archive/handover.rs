@@ -10,11 +10,11 @@ use crate::world::World;
 
 const BLOCKS: [u64; 8] = [700, 0, 9_000, 3, 1, 0, 0, 40];
 
-fn admit(ids: Range<u16>) -> Vec<Change> {
+pub(crate) fn admit(ids: Range<u16>) -> Vec<Change> {
     ids.map(|id| Change::Admit(Member { stake: 1, entry: entry(id) })).collect()
 }
 
-fn remove(members: Range<u32>) -> Vec<Change> {
+pub(crate) fn remove(members: Range<u32>) -> Vec<Change> {
     members.map(|member| Change::SetStake { member, stake: 0 }).collect()
 }
 

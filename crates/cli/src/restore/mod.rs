@@ -14,7 +14,8 @@ use tidewater_api::FinalBlock;
 use tidewater_chain::Height;
 use tidewater_client::Endpoint;
 use tidewater_node::{
-    Config, awaited_block, cut_off_blocks, restore_block, restore_epoch, stored_height, tie_parent, tie_start, wanted_blocks,
+    Config, awaited_block, cut_off_blocks, restore_block, restore_epoch, stored_height, tie_parent,
+    tie_start, wanted_blocks,
 };
 use tokio::task::spawn_blocking;
 
@@ -247,7 +248,8 @@ async fn bring(sources: &Sources, data_dir: &Path, block: FinalBlock, out: Outpu
     };
     let Err(refusal) = offer().await? else { return Ok(Ok(())) };
     let Some(start) = tie_start(data_dir, height).ok().filter(|&it| it > height) else { return Err(refusal) };
-    let mut proofs = stream::iter((height + 1..=start).rev()).map(|it| sources.proof(it)).buffered(HEADERS_AT_ONCE);
+    let mut proofs =
+        stream::iter((height + 1..=start).rev()).map(|it| sources.proof(it)).buffered(HEADERS_AT_ONCE);
     while let Some(proof) = proofs.next().await {
         match proof {
             Ok(proof) => tie_parent(data_dir, &proof)?,

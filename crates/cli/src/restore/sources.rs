@@ -47,7 +47,10 @@ impl Sources {
     /// The block at `height`, with its transfers.
     pub(super) async fn block(&self, height: Height) -> Result<FinalBlock> {
         let block = self.fetch(height, move |client| async move { client.block(height).await }).await?;
-        Ok(FinalBlock { proof: block.proof().clone(), transfers: Some(block.block().body().transfers().to_vec()) })
+        Ok(FinalBlock {
+            proof: block.proof().clone(),
+            transfers: Some(block.block().body().transfers().to_vec()),
+        })
     }
 
     /// The same without them.

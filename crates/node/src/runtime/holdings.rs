@@ -9,7 +9,8 @@ use anyhow::{Context, Result};
 use tidewater_api::FinalBlock;
 use tidewater_archive::{Archivist, Disk, Sample, Space, Volume, volume_blocks};
 use tidewater_chain::{
-    Batch, Block, Body, DEFAULT_BLOCK_LIMIT, Finality, FinalityProof, Header, Height, TRANSFER_BYTES, Transfer,
+    Batch, Block, Body, DEFAULT_BLOCK_LIMIT, Finality, FinalityProof, Header, Height, TRANSFER_BYTES,
+    Transfer,
 };
 use tidewater_server::report_failure;
 use tidewater_store::{Error, Rescued, Room, Samples, Shares};
@@ -100,7 +101,11 @@ impl<'a> Holdings<'a> {
 
     /// Checks a block from the operator. One that our chain lacks goes to the validator, and any other is kept among the
     /// rescued. Says no if those take a quarter of the free room already.
-    pub(super) fn restore(&self, archivist: &mut Archivist, FinalBlock { proof, transfers }: FinalBlock) -> Result<bool> {
+    pub(super) fn restore(
+        &self,
+        archivist: &mut Archivist,
+        FinalBlock { proof, transfers }: FinalBlock,
+    ) -> Result<bool> {
         let chain = &*self.node.chain;
         archivist.admit(self, &proof).context(NOT_FINAL)?;
         let body = Body::from(&Batch::new(&chain.id(), transfers.unwrap_or_default()));

@@ -7,7 +7,8 @@ use tidewater_chain::testing::{TestChain, entry};
 use tidewater_chain::*;
 use tidewater_store::Opened;
 
-use crate::world::{World, append, certificate, locate};
+use crate::bad_sectors::{heal, spoil};
+use crate::world::{Backup, World, append, certificate, locate};
 
 fn changes() -> Vec<Change> {
     vec![Change::Set(Parameter::Protocol(2)), Change::Admit(Member { stake: 1, entry: entry(2) })]
@@ -135,4 +136,31 @@ fn a_newcomers_folder_has_its_epochs_from_init_on_and_keeps_its_log_without_them
     assert_eq!(latest().unwrap(), world.test.chain.id());
     let recovered = open(&world).0.recovered;
     assert_eq!((recovered.fence, recovered.epochs.len()), (Some(0), 0));
+}
+
+/// A fence beyond the boundary block shows nothing of the next epoch, and one in that epoch would.
+#[test]
+fn a_fence_that_is_logged_again_after_a_failed_read_stays_in_its_own_epoch() {
+    const FENCE: Slot = 0x7a7a;
+    let world = World::new(0, 0);
+    let history = history(&world.test);
+    let (early, late) = history.split_at(history.len() - 4);
+    let mut store = open(&world).0;
+    append(&mut store, &early.concat());
+    store.log.sync().unwrap();
+    drop(store);
+    let (watermark, mut store) = (Backup::of(&world, &["synced"]), open(&world).0);
+    append(&mut store, &[&[Record::Fence(FENCE)], &late.concat()[..]].concat());
+    store.log.sync().unwrap();
+    drop(store);
+    watermark.restore();
+    let segment = world.files_in("log").pop().unwrap();
+    let place = fs::read(&segment).unwrap().windows(8).rposition(|it| it == FENCE.to_le_bytes()).unwrap();
+    spoil(&segment, place);
+    drop(open(&world));
+    heal(&world.path(""));
+    for _ in 0..2 {
+        let store = open(&world).0;
+        assert_eq!((epoch_of(store.ledger.tip().slot), store.recovered.fence), (1, Some(FENCE)));
+    }
 }

@@ -37,7 +37,8 @@ impl Lifecycle {
             cx.chain.on_begun(epoch);
         }
         let has_confirmed_log = self.rejoin().is_some_and(Rejoin::has_confirmed_log);
-        self.awaited.take_if(|it| it.epoch <= cx.chain.surely_begun().number || it.advance(cx, has_confirmed_log));
+        self.awaited
+            .take_if(|it| it.epoch <= cx.chain.surely_begun().number || it.advance(cx, has_confirmed_log));
         cx.chain.presume_begun(self.awaited_epoch().unwrap_or(0));
     }
 

@@ -16,18 +16,29 @@ pub(super) enum Warrant {
 }
 
 pub(super) fn end_of(cx: &Context, proof: &EndProof) -> Statement {
-    Statement { subject: Subject::End, slot: proof.boundary.slot, hash: proof.boundary.id(&cx.chain.id()).hash }
+    Statement {
+        subject: Subject::End,
+        slot: proof.boundary.slot,
+        hash: proof.boundary.id(&cx.chain.id()).hash,
+    }
 }
 
-pub(super) fn state_in(cx: &Context, SnapshotCertificate { manifest, .. }: &SnapshotCertificate) -> Statement {
-    Statement { subject: Subject::Snapshot, slot: manifest.header.slot, hash: manifest.digest(&cx.chain.id()) }
+pub(super) fn state_in(
+    cx: &Context,
+    SnapshotCertificate { manifest, .. }: &SnapshotCertificate,
+) -> Statement {
+    Statement {
+        subject: Subject::Snapshot,
+        slot: manifest.header.slot,
+        hash: manifest.digest(&cx.chain.id()),
+    }
 }
 
 impl Validator {
     /// Takes verified certificates that our voting has not made.
     pub(super) fn on_old_finality(&mut self, finality: Finality, warrant: Warrant) {
         let Some(block) = finality.block() else { return };
-        if epoch_of(block.slot) == self.active_epoch().into()
+        if epoch_of(block.slot) == u64::from(self.active_epoch())
             && (warrant == Warrant::Tied || !self.cx.is_retired(block.slot))
         {
             finality.certificates().into_iter().for_each(|it| self.look_for_lost_votes(it));
@@ -91,7 +102,8 @@ impl Validator {
     /// Asks present members for what only their word can tie. To be called on every tick.
     pub(super) fn ask_for_words(&mut self) {
         let lacks_end = self.cx.is_retired(self.first_slot());
-        let lacks_state = self.cx.is_retired(self.cx.tip_slot) && self.door.is_open_question(Subject::Snapshot);
+        let lacks_state =
+            self.cx.is_retired(self.cx.tip_slot) && self.door.is_open_question(Subject::Snapshot);
         if !lacks_end && !lacks_state {
             return;
         }

@@ -117,7 +117,8 @@ impl Validator {
             return;
         }
         if let Message::Epoch(crate::EpochMessage::End(proof)) = &message
-            && (self.active_epoch().into()..self.cx.chain.latest_epoch().number.into()).contains(&proof.epoch())
+            && (self.active_epoch().into()..self.cx.chain.latest_epoch().number.into())
+                .contains(&proof.epoch())
             && !self.hear_word(from, end_of(&self.cx, proof))
         {
             return;
@@ -452,8 +453,10 @@ impl Validator {
         }
         let votor = self.epoch.consensus.votor();
         let boundary = self.blocks.held().executed_header(self.ledger().tip(), votor.finalized())?;
-        let has_passed = boundary.slot == self.cx.tip_slot || self.door.admits_block(&self.cx, &self.blocks, votor.finalized());
-        let finality = Some(votor).filter(|_| has_passed && self.cx.chain.is_boundary(&boundary))?.finality()?;
+        let has_passed = boundary.slot == self.cx.tip_slot
+            || self.door.admits_block(&self.cx, &self.blocks, votor.finalized());
+        let finality =
+            Some(votor).filter(|_| has_passed && self.cx.chain.is_boundary(&boundary))?.finality()?;
         Some(EndProof { boundary, suffix: None, finality })
     }
 }

@@ -47,7 +47,8 @@ impl Validator {
     pub(super) fn on_snapshot_work(&mut self, done: Done) {
         let done = match done {
             Done::Certified(it)
-                if !self.snapshots.is_ours(&it.manifest) && !self.door.admits(&self.cx, state_in(&self.cx, &it)) =>
+                if !self.snapshots.is_ours(&it.manifest)
+                    && !self.door.admits(&self.cx, state_in(&self.cx, &it)) =>
             {
                 Done::Forged(Vec::new())
             }

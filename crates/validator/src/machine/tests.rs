@@ -180,3 +180,24 @@ fn a_raised_block_limit_sizes_the_receiver_that_is_built_at_the_boundary() {
     let room = cluster.validators[0].blocks.receiver.assembler().slot_bytes();
     assert!(room > limit * tidewater_chain::TRANSFER_BYTES, "a full block does not fit {room} bytes");
 }
+
+#[test]
+fn a_validator_that_has_long_heard_nobody_takes_no_block_until_its_sources_have_been_asked() {
+    let mut cluster = Cluster::at_epoch(1);
+    cluster.validators[0].door = Door::new(true);
+    cluster.first_blocks();
+    cluster.now += cluster.test.chain.long_absence();
+    let (silence_ends, height) = (cluster.now, cluster.validators[0].ledger().tip().height);
+    let run = |cluster: &mut Cluster| {
+        for _ in 0..500 {
+            cluster.now += Duration::from_millis(10);
+            (0..5).for_each(|id| cluster.deliver(id, Event::Tick));
+        }
+        [0, 1].map(|id| cluster.validators[id].ledger().tip().height)
+    };
+    let [ours, theirs] = run(&mut cluster);
+    assert!(ours == height && theirs > height + 4, "{ours} and {theirs} since {silence_ends:?}");
+    cluster.deliver(0, Event::Surveyed);
+    let [ours, theirs] = run(&mut cluster);
+    assert!(ours + 1 >= theirs, "{ours} and {theirs}");
+}

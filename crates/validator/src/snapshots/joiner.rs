@@ -133,7 +133,10 @@ impl Joiner {
         if lag == 0 || tip.height != self.waiting.0 || is_cut_short || is_alone() {
             self.waiting = (tip.height, cx.now);
         }
-        if self.is_last_resort && !self.is_stuck(cx) && !matches!(self.stage, Stage::Restoring(_) | Stage::Abandoned) {
+        if self.is_last_resort
+            && !self.is_stuck(cx)
+            && !matches!(self.stage, Stage::Restoring(_) | Stage::Abandoned)
+        {
             self.stage = Stage::Idle;
         }
         self.give_up_if_due(cx);

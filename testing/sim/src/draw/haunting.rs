@@ -15,7 +15,8 @@ const ACCOMPLICE: ValidatorId = 1;
 
 pub(super) fn draw(seed: u64, rng: &mut impl Rng) -> Plan {
     let routes = [Route::Epochs, Route::Live, Route::Repair, Route::Snapshots, Route::Archive];
-    let jams = |route: &Route| rng.random_ratio(if matches!(route, Route::Epochs | Route::Live) { 1 } else { 3 }, 5);
+    let jams =
+        |route: &Route| rng.random_ratio(if matches!(route, Route::Epochs | Route::Live) { 1 } else { 3 }, 5);
     let haunting = Haunting {
         jammed: routes.into_iter().filter(jams).collect(),
         sleeper: SLEEPER,
@@ -26,7 +27,8 @@ pub(super) fn draw(seed: u64, rng: &mut impl Rng) -> Plan {
         restores: rng.random(),
     };
     let (leavers, has_accomplice) = (pick(rng, &[1, 2, 3]), rng.random_ratio(3, 4));
-    let (head_start, mishap) = (rng.random_range(0..10 * SECOND), pick(rng, &[None, None, Some(Mishap::Empty)]));
+    let (head_start, mishap) =
+        (rng.random_range(0..10 * SECOND), pick(rng, &[None, None, Some(Mishap::Empty)]));
     let mut plan = Plan::haunted(seed, haunting, (leavers, has_accomplice), (head_start, mishap));
     plan.most_spare_blocks = pick(rng, &[None, Some(0), Some(0), Some(8)]);
     plan.diameter = pick(rng, &[5, 50, 100]) * MS;
@@ -57,7 +59,9 @@ impl Plan {
         plan.faults = vec![(leak_at - SECOND, crash(sleeper)), (leak_at, Fault::LeakKeys)];
         plan.faults.extend(ghosts.clone().map(|ghost| (plan.heal_at, crash(ghost))));
         plan.faults.push((plan.heal_at, Fault::Restart(sleeper, None)));
-        let returns = ghosts.map(|it| (0, Fault::Restart(it, None))).chain([(head_start, Fault::Restart(sleeper, mishap))]);
+        let returns = ghosts
+            .map(|it| (0, Fault::Restart(it, None)))
+            .chain([(head_start, Fault::Restart(sleeper, mishap))]);
         let ambushes = returns.map(|(after, fault)| (1, Moment::Begun, after, fault)).collect();
         plan.succession = plan.succession.map(|it| Succession { ambushes, ..it });
         plan

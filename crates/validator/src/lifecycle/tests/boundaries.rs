@@ -103,7 +103,8 @@ fn on_a_new_machine() -> Recovered {
 /// Retired keys can replay the end of their epoch to one that has long voted in the next.
 #[test]
 fn answers_that_may_be_of_retired_keys_let_no_empty_disk_vote_in_the_next_epoch() {
-    let doubts: [fn(&mut Starter); 2] = [|it| it.0.cx.chain.on_begun(1), |it| it.1.on_status(8, 2, Hash::ZERO)];
+    let doubts: [fn(&mut Starter); 2] =
+        [|it| it.0.cx.chain.on_begun(1), |it| it.1.on_status(8, 2, Hash::ZERO)];
     for doubt in doubts {
         let mut starter = at_the_boundary_block(&on_a_new_machine(), 12, 6);
         doubt(&mut starter);

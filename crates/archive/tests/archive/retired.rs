@@ -1,0 +1,150 @@
+//! Most of the founders have retired, and their keys have signed, coded and kept another history.
+
+use tidewater_archive::{Answer, Question, Refusal};
+use tidewater_chain::{FinalityProof, Height, ProofError};
+
+use crate::handover::{admit, remove};
+use crate::world::World;
+
+const STAKES: [u64; 4] = [3, 1, 4, 2];
+/// The founder who stays, with a sixth of the stake.
+const STAYER: usize = 1;
+const LEAVERS: [usize; 3] = [0, 2, 3];
+const NEWCOMERS: std::ops::Range<usize> = 4..9;
+/// The first two volumes are the ones that are forged.
+const FORGED: Height = 8;
+
+fn false_world() -> World {
+    World::archived(&STAKES, &[7; FORGED as usize])
+}
+
+/// The new epoch has begun. Its newcomers have no share, and are yet to start.
+fn after_the_retirement() -> World {
+    let mut world = World::archived(&STAKES, &[5; FORGED as usize]);
+    world.change([remove(0..1), remove(2..4), admit(4..9)].concat());
+    world.test.chain.on_begun(1);
+    world
+}
+
+/// The leavers have been released and are off, and every member has lost its shares of the first two volumes.
+fn after_a_loss() -> World {
+    let mut world = after_the_retirement();
+    NEWCOMERS.for_each(|id| world.start(id));
+    world.run_until(|world| LEAVERS.iter().all(|&id| world.stock(id).is_released()));
+    LEAVERS.into_iter().for_each(|id| world.stop(id));
+    for id in NEWCOMERS.chain([STAYER]) {
+        world.members[id].disk.files.retain(|&volume, _| volume >= 2);
+        world.start(id);
+    }
+    world
+}
+
+#[track_caller]
+fn no_newcomer_takes_a_forged_block(world: &mut World) {
+    world.run_for(30.0);
+    for question in [Question::Block(1), Question::Proof(FORGED)] {
+        assert_eq!(world.ask(4, question), Answer::Unavailable);
+    }
+    assert!(world.members[NEWCOMERS].iter().all(|it| it.disk.files.range(..2).next().is_none()));
+}
+
+#[track_caller]
+fn gives_the_true_blocks(world: &mut World, id: usize) {
+    for height in 1..=FORGED {
+        let Answer::Block(block, _) = world.ask(id, Question::Block(height)) else {
+            panic!("no block {height}")
+        };
+        assert!(block == *world.block(height), "block {height} is forged");
+    }
+}
+
+#[track_caller]
+fn all_newcomers_get_the_true_blocks(world: &mut World) {
+    world.run_until(|world| world.members[NEWCOMERS].iter().all(|it| it.disk.files.range(..2).count() == 2));
+    gives_the_true_blocks(world, 4);
+}
+
+#[test]
+fn leavers_hand_over_only_the_volumes_that_hashes_tie_to_the_present() {
+    let (mut world, forged) = (after_the_retirement(), false_world());
+    world.run_for(10.0);
+    let true_disks = Vec::from_iter(world.members[..4].iter().map(|it| it.disk.clone()));
+    for (member, forger) in world.members.iter_mut().zip(&forged.members) {
+        member.disk.files.extend(forger.disk.files.clone().into_iter().take(2));
+        // An honest archivist would find that these do not lead to its next volume.
+        member.disk.files.remove(&2);
+    }
+    (0..4).chain(NEWCOMERS).for_each(|id| world.start(id));
+    no_newcomer_takes_a_forged_block(&mut world);
+
+    for (id, disk) in true_disks.into_iter().enumerate() {
+        world.members[id].disk = disk;
+        world.start(id);
+    }
+    all_newcomers_get_the_true_blocks(&mut world);
+}
+
+/// A member offers the false volumes whole, and with or without a `share`. Then the true ones are restored at another.
+fn a_member_offers_lost_volumes(has_share: bool) {
+    let mut world = after_a_loss();
+    let mut disk = false_world().members.swap_remove(STAYER).disk;
+    disk.files.retain(|&volume, _| has_share && volume < 2);
+    disk.rescued.extend((1..=FORGED).filter(|_| !has_share));
+    world.members[STAYER].disk = disk;
+    // It does not code them, so that they are to be had only block by block.
+    world.members[STAYER].disk.damaged = if has_share { 0 } else { 1 };
+    world.start(STAYER);
+    no_newcomer_takes_a_forged_block(&mut world);
+
+    world.members[8].disk.rescued.extend(1..=FORGED);
+    all_newcomers_get_the_true_blocks(&mut world);
+}
+
+#[test]
+fn lost_shares_are_not_remade_from_a_members_forged_remnants() {
+    a_member_offers_lost_volumes(false);
+}
+
+#[test]
+fn lost_volumes_take_no_headers_from_a_members_forged_catalogue() {
+    a_member_offers_lost_volumes(true);
+}
+
+#[test]
+fn a_restored_block_of_a_retired_committee_passes_only_once_headers_lead_down_to_it() {
+    let (mut world, forged) = (after_a_loss(), false_world());
+    let proof = |of: &World, height| FinalityProof {
+        header: *of.block(height).header(),
+        descendants: Vec::new(),
+        finality: of.test.finality(of.block(height).id()),
+    };
+    let (mut archivist, disk) = (world.members[4].archivist.take().unwrap(), &world.members[4].disk);
+    for of in [&forged, &world] {
+        assert_eq!(archivist.admit(disk, &proof(of, 1)), Err(Refusal::Unproven(ProofError::Untied)));
+    }
+    assert_eq!(archivist.tie_start(disk, 1), FORGED);
+    for height in (1..=FORGED).rev() {
+        assert_eq!(archivist.admit_header(disk, &proof(&forged, height)), Err(Refusal::Forged(height)));
+        assert_eq!(archivist.admit_header(disk, &proof(&world, height)), Ok(()));
+    }
+    for height in 1..=FORGED {
+        assert_eq!(archivist.admit(disk, &proof(&forged, height)), Err(Refusal::Forged(height)));
+        assert_eq!(archivist.admit(disk, &proof(&world, height)), Ok(()));
+    }
+}
+
+#[test]
+fn a_forged_copy_of_the_shares_is_not_served_and_is_made_again() {
+    let mut world = after_the_retirement();
+    NEWCOMERS.for_each(|id| world.start(id));
+    world.run_until(|world| LEAVERS.iter().all(|&id| world.stock(id).is_released()));
+    let true_files = world.members[STAYER].disk.files.clone();
+    let forged = false_world().members.swap_remove(STAYER).disk.files;
+    world.members[STAYER].disk.files.extend(forged.into_iter().take(2));
+    world.start(STAYER);
+    world.run_for(0.1);
+    let Answer::Proof(proof) = world.ask(STAYER, Question::Proof(1)) else { panic!("no proof") };
+    assert_eq!(proof.header, *world.block(1).header());
+    world.run_until(|world| world.members[STAYER].disk.files == true_files);
+    gives_the_true_blocks(&mut world, STAYER);
+}
