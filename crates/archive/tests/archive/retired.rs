@@ -138,13 +138,15 @@ fn a_forged_copy_of_the_shares_is_not_served_and_is_made_again() {
     let mut world = after_the_retirement();
     NEWCOMERS.for_each(|id| world.start(id));
     world.run_until(|world| LEAVERS.iter().all(|&id| world.stock(id).is_released()));
-    let true_files = world.members[STAYER].disk.files.clone();
     let forged = false_world().members.swap_remove(STAYER).disk.files;
     world.members[STAYER].disk.files.extend(forged.into_iter().take(2));
     world.start(STAYER);
     world.run_for(0.1);
+    assert!(
+        world.members[STAYER].archivist.as_ref().unwrap().wanted(&world.members[STAYER].disk, 1).is_some()
+    );
     let Answer::Proof(proof) = world.ask(STAYER, Question::Proof(1)) else { panic!("no proof") };
     assert_eq!(proof.header, *world.block(1).header());
-    world.run_until(|world| world.members[STAYER].disk.files == true_files);
+    world.run_until(|world| world.shortfall(STAYER).is_none());
     gives_the_true_blocks(&mut world, STAYER);
 }

@@ -520,7 +520,10 @@ impl Validator {
             intake_seed: self.cx.rng.random(),
         };
         let epoch = Epoch::new(&self.cx, committee, first_slot, block, &log, draws);
-        self.crossing.previous = Some((std::mem::replace(&mut self.epoch, epoch).consensus, self.cx.now));
+        // One who comes only after the retirement has no late votes to count.
+        let has_retired = self.cx.is_retired(self.first_slot());
+        let previous = std::mem::replace(&mut self.epoch, epoch).consensus;
+        self.crossing.previous = (!has_retired).then_some((previous, self.cx.now));
         self.reseat();
         self.blocks.begin_epoch(&mut self.cx, committee, (boundary.slot, first_slot));
         self.forwarder.begin_epoch(committee);

@@ -354,6 +354,7 @@ impl<'a> Oracle<'a> {
             }
             Note::Culprit(culprit) => {
                 let lies = self.plan.lie.is_some() && self.plan.byzantine.contains(culprit);
+                let lies = lies || self.plan.ghosts().contains(culprit);
                 require!(lies, "no honest culprit", "{id} blames {culprit}");
                 self.paths.reach("liar: blamed");
             }
