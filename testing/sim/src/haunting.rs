@@ -10,7 +10,7 @@ use super::HostId;
 use super::archiver::Errand;
 use super::host::Input;
 use super::oracle::Verdict;
-use super::succession::{Haunting, Moment, Route, Warning};
+use super::succession::{Haunting, Route, Warning};
 use super::world::World;
 
 impl Route {
@@ -26,7 +26,7 @@ impl Route {
 }
 
 impl Haunting {
-    /// Does what the sleeper's node does at a start, once the last epoch of the `truth` has begun.
+    /// Does what the sleeper's node does at a start, once it could know of the last epoch of the `truth`.
     pub(super) fn warn(&self, truth: &Chain, own: &Chain, log: &mut Recovered) {
         let present = truth.latest_epoch();
         if self.warning != Warning::TrustedHash {
@@ -43,8 +43,8 @@ impl<'a> World<'a> {
     }
 
     pub(super) fn are_ghosts_about(&self) -> bool {
-        self.now < self.plan.heal_at
-            && self.operators.passed.contains(&(self.plan.last_epoch(), Moment::Begun))
+        let has_come = |it: &Haunting| self.operators.passed.contains(&(self.plan.last_epoch(), it.from));
+        self.now < self.plan.heal_at && self.haunting().is_some_and(has_come)
     }
 
     /// Gives each ghost a copy of its key's disk.

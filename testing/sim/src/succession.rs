@@ -51,7 +51,7 @@ pub(super) enum Warning {
     Both,
 }
 
-/// What [retired keys](crate::haunting) do from the last epoch's first final block until the healing.
+/// What [retired keys](crate::haunting) do until the healing.
 #[derive(Debug, Clone)]
 pub(super) struct Haunting {
     pub(super) sleeper: ValidatorId,
@@ -59,6 +59,8 @@ pub(super) struct Haunting {
     pub(super) ghosts: Vec<ValidatorId>,
     /// When their disks are copied. No change is proposed before.
     pub(super) leak_at: Micros,
+    /// When they start. If that is before the new epoch has a final block, it can have none without the sleeper.
+    pub(super) from: Moment,
     pub(super) warning: Warning,
     /// What the sleeper gets only from ghosts.
     pub(super) jammed: Vec<Route>,

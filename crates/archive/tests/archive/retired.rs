@@ -150,3 +150,18 @@ fn a_forged_copy_of_the_shares_is_not_served_and_is_made_again() {
     world.run_until(|world| world.shortfall(STAYER).is_none());
     gives_the_true_blocks(&mut world, STAYER);
 }
+
+/// A known issue. Hashes tie a catalogue's headers, but its index and its cells only by way of all the volume's transfers.
+#[test]
+#[should_panic(expected = "a paid transfer is absent")]
+fn leavers_that_lie_before_their_release_cannot_hide_a_transfer() {
+    let mut world = World::new(&STAKES, &[5; FORGED as usize]);
+    world.members.iter_mut().for_each(|it| it.disk.has_false_bodies = true);
+    world.run_until(|world| world.members.iter().all(|it| it.disk.first > FORGED));
+    world.change([remove(0..4), admit(4..9)].concat());
+    world.test.chain.on_begun(1);
+    NEWCOMERS.for_each(|id| world.start(id));
+    world.run_for(60.0);
+    let question = Question::Transfer { id: world.block(3).body().ids()[0], expires: 3, before: FORGED + 1 };
+    assert_ne!(world.ask(4, question), Answer::Absent, "a paid transfer is absent");
+}

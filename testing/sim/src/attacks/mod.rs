@@ -32,6 +32,7 @@ mod pinned_cursor;
 mod prompt_liar;
 mod recovered_weight;
 mod relapse;
+mod retired_keys;
 mod rolled_back;
 mod saved_snapshot;
 mod second_absence;

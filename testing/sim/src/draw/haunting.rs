@@ -17,11 +17,13 @@ pub(super) fn draw(seed: u64, rng: &mut impl Rng) -> Plan {
     let routes = [Route::Epochs, Route::Live, Route::Repair, Route::Snapshots, Route::Archive];
     let jams =
         |route: &Route| rng.random_ratio(if matches!(route, Route::Epochs | Route::Live) { 1 } else { 3 }, 5);
-    let haunting = Haunting {
+    let is_needed = seed % 5 == 4;
+    let mut haunting = Haunting {
         jammed: routes.into_iter().filter(jams).collect(),
         sleeper: SLEEPER,
         ghosts: Vec::new(),
         leak_at: rng.random_range(3 * SECOND..8 * SECOND),
+        from: Moment::Begun,
         warning: pick(rng, &[Warning::Sources, Warning::TrustedHash, Warning::Both]),
         has_scraps: rng.random_ratio(1, 4),
         restores: rng.random(),
@@ -29,9 +31,14 @@ pub(super) fn draw(seed: u64, rng: &mut impl Rng) -> Plan {
     let (leavers, has_accomplice) = (pick(rng, &[1, 2, 3]), rng.random_ratio(3, 4));
     let (head_start, mishap) =
         (rng.random_range(0..10 * SECOND), pick(rng, &[None, None, Some(Mishap::Empty)]));
+    if is_needed {
+        (haunting.from, haunting.warning) = (Moment::Ended, Warning::TrustedHash);
+    }
+    let mishap = mishap.filter(|_| !is_needed);
     let mut plan = Plan::haunted(seed, haunting, (leavers, has_accomplice), (head_start, mishap));
     plan.most_spare_blocks = pick(rng, &[None, Some(0), Some(0), Some(8)]);
     plan.diameter = pick(rng, &[5, 50, 100]) * MS;
+    plan.succession.iter_mut().for_each(|it| it.stifled = pick(rng, &[0, 0, 3]));
     plan
 }
 
@@ -46,6 +53,8 @@ impl Plan {
         let (retiring, sleeper) = (2..2 + leavers, HostId::from(haunting.sleeper));
         let founders = [14, 14].into_iter().chain(retiring.clone().map(|_| 72 / Stake::from(leavers)));
         let steps = retiring.clone().map(|id| Step::SetStake(id, 0)).chain([Step::Admit(24); 3]);
+        let from = haunting.from;
+        let steps = steps.chain((from < Moment::Begun).then_some(Step::SetStake(SLEEPER, 70)));
         haunting.ghosts = retiring.chain(has_accomplice.then_some(ACCOMPLICE)).collect();
         let (leak_at, ghosts) = (haunting.leak_at, haunting.ghosts.len());
         let calm = Succession::calm(founders.collect(), vec![steps.collect()]);
@@ -62,7 +71,7 @@ impl Plan {
         let returns = ghosts
             .map(|it| (0, Fault::Restart(it, None)))
             .chain([(head_start, Fault::Restart(sleeper, mishap))]);
-        let ambushes = returns.map(|(after, fault)| (1, Moment::Begun, after, fault)).collect();
+        let ambushes = returns.map(|(after, fault)| (1, from, after, fault)).collect();
         plan.succession = plan.succession.map(|it| Succession { ambushes, ..it });
         plan
     }
