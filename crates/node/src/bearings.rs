@@ -150,3 +150,31 @@ pub(crate) fn note_dispute(config: &Config, error: &anyhow::Error) {
         tracing::warn!(%error, "cannot note the dispute in the data folder");
     }
 }
+
+#[test]
+fn the_data_folder_remembers_through_a_reboot_that_an_epoch_has_begun() {
+    use tidewater_chain::testing::{TestChain, validator_keys};
+    use tidewater_chain::{Change, Parameter};
+
+    let (test, folder) = (TestChain::new(&[1]), tempfile::tempdir().unwrap());
+    test.change(vec![Change::Set(Parameter::Protocol(2))]);
+    let config = Config { data_dir: folder.path().into(), ..Config::default() };
+    let start = || {
+        let (chain, anchors) = (Arc::new(test.chain.at_genesis()), tempfile::tempdir().unwrap());
+        chain.add_epoch(test.chain.latest_epoch().clone()).unwrap();
+        let kept = Keepsakes::new(&chain, &validator_keys(0), anchors.path(), &config);
+        let bearings = Bearings::take(&chain, &config, &kept).unwrap();
+        bearings.conclude(&config, Duration::ZERO, (&Recovered::default(), 0)).unwrap();
+        (chain, kept, anchors)
+    };
+    for (is_sure, remembered) in [(false, 0), (true, 1)] {
+        let (chain, mut kept, _anchors) = start();
+        if is_sure {
+            chain.on_begun(1)
+        } else {
+            chain.presume_begun(1)
+        }
+        kept.leave(false);
+        assert_eq!(start().0.begun().number, remembered);
+    }
+}

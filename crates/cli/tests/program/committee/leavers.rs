@@ -137,3 +137,44 @@ fn blocks_of_an_earlier_committee_that_all_have_lost_are_restored_from_a_followe
     (0..2).for_each(|id| chain.gives_back(id, &receipt));
     eventually("both are whole", || (0..2).all(|id| chain.metric(id, "archive_lacking_shares") == 0.));
 }
+
+#[test]
+fn restore_takes_lost_blocks_from_a_follower_and_none_from_a_retired_key() {
+    const LOST: u64 = 12;
+    let mut chain = Chain::founded_forgetful(&[1], 2);
+    let [founder, heir, follower] = [0, 1, 2].map(|id| format!("127.0.0.1:{}", chain.port(id)));
+    let follow = |chain: &Chain, source: &str| {
+        chain.folder.spawn(&format!("follow --api {follower} --sources {source}"), "follower.log")
+    };
+    let first_follower = follow(&chain, &founder);
+    let blocks = Vec::from_iter((1..=LOST).map(|height| chain.block(0, height)));
+    eventually("the follower has them", || chain.height(2) >= Some(LOST));
+    drop(first_follower);
+    chain.enroll(1, "v1");
+    chain.keep_few_blocks(1);
+    chain.propose("--admit 1.json=1 --remove v0", 0..2);
+    let boundary = chain.enact();
+    chain.init(1..2);
+    chain.start(1..2);
+    chain.switch_off_when_told(0);
+    let _follower = follow(&chain, &heir);
+    eventually("the follower crosses", || chain.height(2) > Some(boundary));
+    eventually("the heir drops them", || chain.metric(1, "first_whole_height") > LOST as f64);
+
+    // A volume has three blocks.
+    chain.kill(1..2);
+    chain.each(1..2, "rm v#/data/shares/000000/00000000[0-3]");
+    chain.replace_machine(0);
+    chain.init(0..1);
+    chain.start(0..2);
+    chain.votes_in(1, 1..2);
+    eventually("the retired key has other blocks", || chain.height(0) > Some(LOST));
+    let restore = |source| chain.folder.run(&Chain::on(1, &format!("restore --from {source}")));
+    eventually("a refusal", || {
+        let done = restore(&founder);
+        assert!(!done.status.success(), "it takes the retired key's blocks");
+        String::from_utf8_lossy(&done.stderr).contains("retired keys have forged this one")
+    });
+    eventually("a restore", || restore(&follower).status.success());
+    assert_eq!(Vec::from_iter((1..=LOST).map(|height| chain.block(1, height))), blocks);
+}
