@@ -58,6 +58,7 @@ A page called *attacked* tells of an attempt to break a design, and is listed af
 - [Judging epochs and fees from outside](judging-epochs.md): how the checker and the lab follow a change, and what they found
 - [Handing the archive over](handing-over.md): who keeps old shares, what lies about epochs found, and where each schedule is tested
 - [Changing the committee on real processes](changing-the-committee.md): the commands, links that follow epochs, and what playing the operator found
+- [One door for every block](the-one-door.md): what ties a retired committee's blocks to the present, on each way into a validator
 - [Readers across epochs](readers-across-epochs.md): when clients fetch changes, what they remember, and what retired keys can do
 - [Fees and issuing](fees-and-issuing.md): where the rules live, when the most fee is fixed, and how to type 12.50
 
@@ -600,7 +601,13 @@ The first 47 are numbered by their harm, worst first. Those that are still open 
 - [417. A test's first payout raced a boundary](bugs/bug-417-a-test-raced-a-boundary.md)
 - [418. A test of damaged logs no longer met its damage, and raced the repair](bugs/bug-418-a-test-missed-its-damage.md)
 - [419. A test's dead source gave up its port](bugs/bug-419-a-dead-source-gave-up-its-port.md)
+- [420. The archive fed a retired key's blocks to a validator that knew better](bugs/bug-420-archive-feeds-retired-keys.md)
+- [421. `restore` put forged blocks in the place of lost ones](bugs/bug-421-restore-takes-retired-keys.md)
+- [423. One small member passed a retired key's blocks to a validator that knew better](bugs/bug-423-a-member-passes-on-retired-keys.md)
 - [426. One UUID in 500,000 came back as other text](bugs/bug-426-uuid-taken-for-text.md)
 - [427. Books kept from webhooks drifted](bugs/bug-427-webhooks-had-no-fee.md)
 - [428. `OPTIONS /health` passed on an unhealthy node](bugs/bug-428-health-by-options.md)
 - [429. A core dump had the secret keys](bugs/bug-429-keys-in-core-dumps.md)
+- [460. A fence that was logged again moved into the next epoch](bugs/bug-460-a-repeated-fence-crosses-a-boundary.md)
+- [461. A validator served a forged copy of `shares/`](bugs/bug-461-a-forged-copy-of-the-shares.md)
+- [462. Leavers that lie before their release can spoil a volume's index](bugs/bug-462-leavers-can-spoil-an-index.md)

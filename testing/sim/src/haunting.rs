@@ -80,8 +80,10 @@ impl<'a> World<'a> {
         let Some(haunting) = self.haunting().filter(|_| self.are_ghosts_about()) else { return Ok(()) };
         let sleeper = HostId::from(haunting.sleeper);
         let ghosts = Vec::from_iter((0..self.hosts.len()).filter(|&it| self.hosts[it].is_ghost));
-        let is_forged =
-            |end: &&EndProof| self.cluster.chain.timeline().end_of(end.epoch()) != Some(end.boundary.slot);
+        let truth = |end: &EndProof| {
+            self.oracle.blocks().get(end.boundary.height as usize - 1).map(|it| *it.header())
+        };
+        let is_forged = |end: &&EndProof| truth(end) != Some(end.boundary);
         if let Some(end) = self.operators.forged_end.as_ref().filter(is_forged).cloned() {
             for &ghost in &ghosts {
                 self.oracle.paths.reach("retired keys: a forged end is sent");
