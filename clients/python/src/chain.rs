@@ -137,6 +137,17 @@ impl Chain {
 #[pyclass(module = "tidewater._native", frozen)]
 pub(crate) struct SecretKey(AccountKey);
 
+impl SecretKey {
+    /// The key, if it may sign `payment`.
+    pub(crate) fn for_payment(&self, payment: &Payment) -> PyResult<&AccountKey> {
+        if payment.0.sender != self.0.address() {
+            return Err(invalid("this key is not that of the payment's sender"));
+        }
+        payment.0.receiver.check_receiver().map_err(invalid)?;
+        Ok(&self.0)
+    }
+}
+
 #[pymethods]
 impl SecretKey {
     #[new]
@@ -162,10 +173,6 @@ impl SecretKey {
     }
 
     fn sign(&self, chain: &Chain, payment: &Payment) -> PyResult<Transfer> {
-        if payment.0.sender != self.0.address() {
-            return Err(invalid("this key is not that of the payment's sender"));
-        }
-        payment.0.receiver.check_receiver().map_err(invalid)?;
-        Ok(Transfer(self.0.sign(&chain.chain.id(), payment.0)))
+        Ok(Transfer(self.for_payment(payment)?.sign(&chain.chain.id(), payment.0)))
     }
 }

@@ -10,9 +10,9 @@ use tokio::sync::Mutex;
 
 use crate::batch::Batch;
 use crate::calls::Call;
-use crate::chain::Chain;
+use crate::chain::{Chain, SecretKey};
 use crate::errors::{exception, invalid};
-use crate::values::{self, Receipt, Transfer};
+use crate::values::{self, Payment, Receipt, Transfer};
 
 fn failed(error: Error) -> PyErr {
     exception(error, None)
@@ -54,6 +54,14 @@ impl Connection {
     fn expiry(&self) -> Call {
         let client = self.0.clone();
         Call::new(async move { client.expiry().await.map_err(failed) })
+    }
+
+    fn distinct(&self, payment: &Payment) -> PyResult<Payment> {
+        self.0.distinct(payment.0).map(Payment).map_err(failed)
+    }
+
+    fn sign_prepared(&self, key: &SecretKey, payment: &Payment) -> PyResult<Transfer> {
+        Ok(Transfer(self.0.sign_prepared(key.for_payment(payment)?, payment.0)))
     }
 
     fn submit(&self, transfer: &Transfer) -> Call {

@@ -6,6 +6,7 @@ use pyo3::prelude::*;
 use tidewater_api::Code;
 use tidewater_client::{Error, Fault};
 
+pyo3::import_exception!(tidewater.errors, Duplicate);
 pyo3::import_exception!(tidewater.errors, Expired);
 pyo3::import_exception!(tidewater.errors, Invalid);
 pyo3::import_exception!(tidewater.errors, NotProven);
@@ -27,6 +28,7 @@ pub(crate) fn exception(error: Error, declined: Option<Code>) -> PyErr {
     match error {
         Error::Invalid(problem) => Invalid::new_err((message, names([problem.code]))),
         Error::Expired(_) => Expired::new_err((message, names(declined))),
+        Error::Duplicate(_) => Duplicate::new_err(message),
         Error::Unanswered(faults) => Unanswered::new_err((message, codes(&faults))),
         Error::Undecided { faults, .. } => Undecided::new_err((message, codes(&faults))),
     }

@@ -16,6 +16,7 @@ from cryptography.hazmat.primitives.asymmetric.ed25519 import Ed25519PrivateKey
 from tidewater import (
     Chain,
     Client,
+    Duplicate,
     Expired,
     Invalid,
     Key,
@@ -59,6 +60,27 @@ class Devnet(unittest.IsolatedAsyncioTestCase):
 
     async def pay(self, receiver, amount, reference=None):
         return await self.client.submit(await self.client.sign(self.alice, Order(receiver, amount, reference)))
+
+    async def test_equal_orders_of_one_client_are_each_paid(self):
+        remote = Remote(Ed25519PrivateKey.generate())
+        await self.pay(remote.address, 10_000)
+        order = Order(self.shop.address, 250, "tag")
+        for signer in self.alice, remote:
+            transfers = [it async for it in self.client.sign_many(signer, [order] * 3)]
+            transfers += await asyncio.gather(*(self.client.sign(signer, order) for _ in range(3)))
+            self.assertEqual(len({outcome.id async for _, outcome in self.client.submit_many(transfers)}), 6)
+        self.assertEqual((await self.client.balance(self.shop.address)).amount, 12 * 250)
+
+    async def test_the_receipt_of_another_clients_equal_payment_is_not_taken_for_ours(self):
+        order = Order(self.shop.address, 250, "tag")
+        ours = await self.client.sign(self.alice, order)
+        theirs = await Client(self.chain, STARTED["apis"]).sign(self.alice, order, expires=ours.payment.expires)
+        await self.client.submit(theirs)
+        with self.assertRaises(Duplicate):
+            await self.client.submit(ours)
+        self.assertEqual([type(it) async for _, it in self.client.submit_many([ours])], [Duplicate])
+        again = await self.client.sign(self.alice, order, expires=ours.payment.expires)
+        self.assertEqual(bytes((await self.client.submit(again)).transfer), bytes(theirs))
 
     async def test_a_transfer_that_is_submitted_twice_pays_once(self):
         receipt = await self.pay(self.shop.address, 250, "INV-7")

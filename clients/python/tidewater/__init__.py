@@ -2,7 +2,7 @@
 
 from ._native import Chain, Payment, Receipt, Transfer
 from .client import Balance, Client, Order, ProvenBalance
-from .errors import Error, Expired, Invalid, NotProven, Unanswered, Undecided
+from .errors import Duplicate, Error, Expired, Invalid, NotProven, Unanswered, Undecided
 from .keys import Key, Signer, address_of
 from .watch import Page, Watch
 
@@ -10,6 +10,7 @@ __all__ = [
     "Balance",
     "Chain",
     "Client",
+    "Duplicate",
     "Error",
     "Expired",
     "Invalid",

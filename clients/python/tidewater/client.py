@@ -61,14 +61,24 @@ class Client:
         return await calls.start(self._connection.fee())
 
     async def sign(self, signer: Key | Signer, order: Order, *, expires: int | None = None) -> Transfer:
-        """Signs, and sends nothing. To sign an order twice can pay it twice, whatever its reference."""
-        payment = Payment(
-            sender=signer.address,
-            receiver=order.receiver,
-            amount=order.amount,
-            reference=secrets.token_hex(16) if order.reference is None else order.reference,
-            expires=await self.expiry() if expires is None else expires,
-        )
+        """Signs, and sends nothing. To sign an order twice can pay it twice, whatever its reference.
+
+        If you choose `expires`, it is up to you to keep equal payments apart, for they are one transfer.
+        """
+        if expires is None:
+            return await self._sign_new(signer, order, await self.expiry())
+        return await self._sign_plainly(signer, _payment(signer, order, expires))
+
+    async def _sign_new(self, signer: Key | Signer, order: Order, expiry: int) -> Transfer:
+        """Makes a transfer that differs from this client's others, and with a `Key` from every other client's."""
+        payment = _payment(signer, order, expiry)
+        if order.reference is not None:
+            payment = self._connection.distinct(payment)
+        if isinstance(signer, Key):
+            return self._connection.sign_prepared(signer._secret, payment)
+        return await self._sign_plainly(signer, payment)
+
+    async def _sign_plainly(self, signer: Key | Signer, payment: Payment) -> Transfer:
         if isinstance(signer, Key):
             return signer.sign_payment(self.chain, payment)
         return self.chain.attach(payment, await signer.sign(self.chain.message(payment)))
@@ -82,10 +92,10 @@ class Client:
         async for order in batches.each(orders):
             if expires is None or time.monotonic() - asked > reuse_seconds:
                 expires, asked = await self.expiry(), time.monotonic()
-            yield await self.sign(signer, order, expires=expires)
+            yield await self._sign_new(signer, order, expires)
 
     async def submit(self, transfer: Transfer) -> Receipt:
-        """Waits for a verified receipt, or raises `Expired`, `Undecided` or `Invalid`. It is always safe to repeat.
+        """Waits for a verified receipt, or raises `Expired`, `Duplicate`, `Undecided` or `Invalid`. It is always safe to repeat.
 
         If you cancel it, the transfer may still take effect.
         """
@@ -96,7 +106,7 @@ class Client:
     ) -> AsyncGenerator[tuple[Transfer, Receipt | Error], None]:
         """Yields each transfer with what `submit` would return or raise, in no fixed order.
 
-        It reads `transfers` only as there is room. Equal payments are one transfer, and get the same outcome.
+        It reads `transfers` only as there is room. Copies of one transfer get the same outcome.
         """
         return batches.submit_many(self._connection, transfers)
 
@@ -126,6 +136,13 @@ class Client:
         Each is verified. That none is left out is the follower's word, so ask your own.
         """
         return Watch(self._connection.watch(_listed(addresses), str(start)))
+
+
+def _payment(signer: Key | Signer, order: Order, expires: int) -> Payment:
+    reference = secrets.token_hex(16) if order.reference is None else order.reference
+    return Payment(
+        sender=signer.address, receiver=order.receiver, amount=order.amount, reference=reference, expires=expires
+    )
 
 
 def _listed(texts: str | Iterable[str]) -> list[str]:

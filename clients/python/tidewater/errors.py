@@ -1,4 +1,4 @@
-"""Why there is no answer. Only `Expired` makes it safe to sign a payment again."""
+"""Why there is no answer. Only `Expired` always makes it safe to sign a payment again."""
 
 from collections.abc import Iterable
 
@@ -29,3 +29,10 @@ class Undecided(Error):
 
 class Expired(Error):
     """It is proven that the transfer never took effect and never will."""
+
+
+class Duplicate(Error):
+    """An equal payment with another signature took effect, so this transfer never will. `Client.receipt` finds that one.
+
+    If it was another order, sign this one again. If you have signed one order twice, it is paid.
+    """

@@ -50,6 +50,13 @@ impl AccountKey {
         Address(self.0.public_key())
     }
 
+    /// The same account, with signatures that no other `mark` gives. A transfer's id leaves out its signature, but a block keeps
+    /// it. So of two runs that make the very same payment, which the chain takes once, each can tell whose that was.
+    pub fn marked(&self, mark: &Hash) -> Self {
+        // Saved payouts know their transfers by these bytes.
+        Self(self.0.with_nonce_prefix(|prefix| Hash::of(&[b"tidewater/payout nonce", prefix, &mark.0]).0))
+    }
+
     /// Signs `payment`, whose sender should be this account.
     pub fn sign(&self, chain_id: &Hash, payment: Payment) -> Transfer {
         Transfer { payment, signature: self.sign_message(&Domain::Transfer.message(chain_id, &payment)) }

@@ -1,8 +1,8 @@
 //! What the disk knows of the attempts at one payment. Any number of runs may share it, and each may die at any moment.
 //!
 //! Two rules keep a payment from being made twice. A transfer is sent only after it has been seen, synced, in the pending
-//! file, with no receipt beside it. And that file goes only once its own transfer is proven to have expired, or a receipt is
-//! there.
+//! file, with no receipt beside it. And that file goes only once its own transfer is proven never to take effect, or a receipt
+//! is there. An equal payment with another signature is another transfer.
 
 use std::fs::{self, File};
 use std::io::{self, ErrorKind};
@@ -49,9 +49,7 @@ impl Attempts {
                 }
                 created => created?,
             }
-        } else if files::read_json::<Transfer>(&self.pending, "a signed transfer")?.payment
-            == transfer.payment
-        {
+        } else if files::read_json::<Transfer>(&self.pending, "a signed transfer")? == *transfer {
             // Its writer may have died before the sync, and a power cut must not take the only trace of what we send.
             files::sync(&self.pending).with_context(|| format!("cannot sync {}", self.pending.display()))?;
         } else {
@@ -74,8 +72,7 @@ impl Attempts {
             let file = Locked::wait(file)?;
             let (locked, named) = (file.metadata()?, fs::metadata(&self.pending)?);
             let held: Transfer = serde_json::from_str(&files::decode(&*file)?)?;
-            if (locked.dev(), locked.ino()) == (named.dev(), named.ino()) && held.payment == transfer.payment
-            {
+            if (locked.dev(), locked.ino()) == (named.dev(), named.ino()) && held == *transfer {
                 fs::remove_file(&self.pending)?;
             }
             Ok(())
@@ -160,6 +157,16 @@ mod tests {
             assert!(attempts.claim(&new).unwrap());
             drop(quicker);
         });
+        assert!(attempts.pending.exists());
+    }
+
+    #[test]
+    fn an_equal_payment_with_another_signature_neither_shares_nor_removes_a_pending_file() {
+        let ((_folder, attempts), [first]) = (payment(), transfers());
+        let second = Transfer { signature: tidewater_chain::Signature([1; 64]), ..first };
+        assert!(attempts.claim(&first).unwrap());
+        assert!(!attempts.claim(&second).unwrap());
+        attempts.release(&second).unwrap();
         assert!(attempts.pending.exists());
     }
 

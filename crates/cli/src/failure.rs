@@ -16,6 +16,9 @@ pub(crate) enum Failure {
     /// pay again.
     #[error("{words}")]
     Unfinished { words: String, reason: Option<Code> },
+    /// The transfer never takes effect, for an equal payment has. Only its signer knows whether that was the same order.
+    #[error("{0}")]
+    Duplicate(Error),
     /// The command lacks an argument. That says nothing about earlier runs.
     #[error("{0}")]
     Usage(String),
@@ -44,7 +47,7 @@ fn expiry(height: Height, reason: Option<Code>) -> String {
 pub(crate) fn exit_status(error: &anyhow::Error) -> ExitCode {
     match error.downcast_ref() {
         Some(Failure::Usage(_)) => ExitCode::from(2),
-        Some(Failure::Unfinished { .. }) => ExitCode::from(3),
+        Some(Failure::Unfinished { .. } | Failure::Duplicate(_)) => ExitCode::from(3),
         _ if error.is::<tidewater_node::SecondCopy>() => ExitCode::from(4),
         _ => ExitCode::FAILURE,
     }
@@ -55,6 +58,7 @@ pub(crate) fn code_and_reason(error: &anyhow::Error) -> (&'static str, Option<Co
     match (error.downcast_ref(), error.downcast_ref()) {
         (Some(Failure::Expired { reason, .. }), _) => ("expired", *reason),
         (Some(Failure::Unfinished { reason, .. }), _) => ("unfinished", *reason),
+        (Some(Failure::Duplicate(_)), _) => ("duplicate", None),
         (None, Some(Error::Unanswered(_))) => ("unanswered", None),
         _ if error.downcast_ref() == Some(&ProofError::UnknownEpoch) => ("unknown_epoch", None),
         _ => ("failed", None),

@@ -7,6 +7,7 @@ use tidewater_api::{Code, HEARTBEAT_INTERVAL, Rejection, StreamEvent};
 use tidewater_chain::{Height, Receipt, Transfer, TransferId};
 use tokio::time::{Instant, sleep, timeout};
 
+use crate::duplicates::own_receipt;
 use crate::failover::{Heard, until};
 use crate::{Client, Endpoint, Error, Fault, Heartbeats, Receipts, Timing};
 
@@ -67,7 +68,7 @@ impl Progress {
 impl Client {
     /// [`Self::submit`] for a few thousand transfers, in one request. The outcomes are in the same order.
     ///
-    /// Equal payments are one transfer, and get the same outcome. There is no promise of order, or of all or nothing.
+    /// Copies of one transfer get the same outcome. There is no promise of order, or of all or nothing.
     pub async fn submit_batch(&self, transfers: &[Transfer]) -> Vec<Result<Receipt, Error>> {
         let ids = Transfer::ids(&self.chain().id(), transfers.len(), |place| transfers[place].to_bytes());
         let checks = self.check_each(transfers);
@@ -97,10 +98,11 @@ impl Client {
             };
             Err(Error::Undecided { id, faults })
         };
-        let outcome = |(id, check): (TransferId, Result<(), Error>)| {
-            check.and_then(|()| settled.get(&id).cloned().unwrap_or_else(|| undecided(id)))
+        let outcome = |((id, check), sent): ((TransferId, Result<(), Error>), &Transfer)| {
+            check?;
+            own_receipt(sent, settled.get(&id).cloned().unwrap_or_else(|| undecided(id))?)
         };
-        ids.into_iter().zip(checks).map(outcome).collect()
+        ids.into_iter().zip(checks).zip(transfers).map(outcome).collect()
     }
 
     /// Sends `validator` what is open, and succeeds once nothing is. It must have come to the `least` height.

@@ -9,6 +9,7 @@ use tidewater_chain::{
 };
 
 use crate::cross_check::Outages;
+use crate::duplicates::Prepared;
 use crate::epoch_survey::Survey;
 use crate::failover::{Heard, Roster, optional, until};
 use crate::heights::Floor;
@@ -58,6 +59,7 @@ pub struct Client {
     pub(crate) roster: Arc<Roster>,
     /// The highest block that is proven final.
     pub(crate) floor: Arc<Floor>,
+    pub(crate) prepared: Arc<parking_lot::Mutex<Prepared>>,
     pub(crate) timing: Timing,
     pub(crate) at_till: bool,
 }
@@ -78,6 +80,7 @@ impl Client {
             roster: Arc::new(Roster::new(chain.clone(), validators)),
             floor: Floor::new(chain).into(),
             survey: Arc::default(),
+            prepared: Arc::default(),
             outages: None,
             timing,
             at_till: false,

@@ -6,7 +6,7 @@ use std::time::Duration;
 use hyper::StatusCode;
 use tidewater_api::{Code, Problem};
 use tidewater_chain::{
-    EpochError, EpochNumber, Hash, Height, ProofError, ProposalError, TransferId, UnsafeReceiver,
+    EpochError, EpochNumber, Hash, Height, ProofError, ProposalError, Receipt, TransferId, UnsafeReceiver,
 };
 
 /// Why one validator gave no answer that can be used.
@@ -168,7 +168,7 @@ impl From<Problem> for Fault {
     }
 }
 
-/// Why the client has no answer. Only [`Error::Expired`] makes it safe to sign a payment again.
+/// Why the client has no answer. Only [`Error::Expired`] always makes it safe to sign a payment again.
 #[derive(Debug, Clone, PartialEq, Eq, thiserror::Error)]
 pub enum Error {
     /// Each validator's address, and what went wrong there.
@@ -181,6 +181,14 @@ pub enum Error {
     /// It is proven that the transfer never took effect and never will. It is safe to sign another.
     #[error("the transfer expired at height {0} and will never take effect; sign a new one")]
     Expired(Height),
+    /// The chain has taken an equal payment with another signature, so it will never take this transfer. This is that one's
+    /// receipt. If it is another order's, sign this one again. If you have signed one order twice, it is paid.
+    #[error(
+        "an equal payment with another signature took effect at height {}, so this transfer never will; if that was \
+         another order, sign this one again",
+        .0.block.header.height
+    )]
+    Duplicate(Box<Receipt>),
     /// Time ran out, or the validators refuse the transfer: see [`Error::heard`]. It may have taken effect, or may
     /// yet, for a refusal has no proof, and whoever has seen a transfer can submit it until it expires.
     #[error(

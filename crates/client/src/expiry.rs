@@ -4,6 +4,7 @@ use parking_lot::Mutex;
 use tidewater_api::Code;
 use tidewater_chain::{BlockId, Header, Height, ProofError, Receipt, Transfer, TransferId};
 
+use crate::duplicates::own_receipt;
 use crate::failover::{Faults, Heard};
 use crate::{Client, Endpoint, Error, Fault, Stretches};
 
@@ -17,7 +18,7 @@ struct Search {
 }
 
 impl Client {
-    /// Finds the outcome of a transfer that is past its last height, trusting nobody: its receipt, or
+    /// Finds the outcome of a transfer that is past its last height, trusting nobody: its receipt, [`Error::Duplicate`] or
     /// [`Error::Expired`]. While the chain has not come that far it is [`Error::Undecided`].
     ///
     /// This reads one page of the register of each block that could hold the transfer: half a megabyte, if there are 256
@@ -34,7 +35,7 @@ impl Client {
         loop {
             let before = *search.next.lock();
             match self.roster.ask(&self.timing, |validator| self.search_at(validator, &search)).await {
-                Ok(found) => return found.ok_or(Error::Expired(search.expires)),
+                Ok(found) => return own_receipt(transfer, found.ok_or(Error::Expired(search.expires))?),
                 Err(faults) if *search.next.lock() == before => return Err(Error::Unanswered(faults)),
                 Err(_) => {}
             }

@@ -45,6 +45,7 @@ mod blocks;
 mod client;
 mod cross_check;
 mod dead_ends;
+mod duplicates;
 mod endpoint;
 mod epoch_survey;
 mod epochs;

@@ -47,6 +47,9 @@ pub fn attach(chain: &Chain, payment: Payment, signature: Signature) -> Result<T
 
 impl Client {
     /// Like [`Self::sign`], with a signer that may answer later. The time that it takes comes off the transfer's life.
+    ///
+    /// Its signatures bear no mark. So two clients that share a signer, and are not clones, must not share a reference: their
+    /// equal payments could be the same bytes, which are paid once.
     pub async fn sign_with(
         &self,
         signer: &impl AccountSigner,

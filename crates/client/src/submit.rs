@@ -5,9 +5,10 @@ use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::time::Duration;
 
 use tidewater_api::{Code, TransferStatus};
-use tidewater_chain::{AccountKey, Address, Height, Payment, Receipt, Reference, Transfer, Verifier};
+use tidewater_chain::{AccountKey, Address, Hash, Height, Payment, Receipt, Reference, Transfer, Verifier};
 use tokio::time::{sleep, timeout};
 
+use crate::duplicates::own_receipt;
 use crate::failover::{Heard, until};
 use crate::{Client, Endpoint, Error, Fault};
 
@@ -27,6 +28,9 @@ impl Client {
     ///
     /// "Now" is a proven height. A validator that could inflate it would get a transfer that looks refused today
     /// and takes effect some day. If silent validators have kept that height waiting, the blocks of that wait are added.
+    ///
+    /// Each call makes a payment of its own. Another client may make an equal one at the same height, but not with this signature,
+    /// so one of the two gets [`Error::Duplicate`].
     pub async fn sign(
         &self,
         key: &AccountKey,
@@ -34,10 +38,15 @@ impl Client {
         amount: u64,
         reference: Reference,
     ) -> Result<Transfer, Error> {
-        Ok(key.sign(&self.chain().id(), self.prepare(key.address(), receiver, amount, reference).await?))
+        Ok(self.sign_prepared(key, self.prepare(key.address(), receiver, amount, reference).await?))
     }
 
-    /// The payment that [`Self::sign`] would sign.
+    /// Signs what [`Self::prepare`] gave, with a [mark](AccountKey::marked) that no other call has.
+    pub fn sign_prepared(&self, key: &AccountKey, payment: Payment) -> Transfer {
+        key.marked(&Hash(rand::random())).sign(&self.chain().id(), payment)
+    }
+
+    /// The payment that [`Self::sign`] would sign. It is [distinct](Self::distinct).
     pub async fn prepare(
         &self,
         sender: Address,
@@ -46,7 +55,7 @@ impl Client {
         reference: Reference,
     ) -> Result<Payment, Error> {
         receiver.check_receiver()?;
-        Ok(Payment { sender, receiver, amount, reference, expires: self.expiry().await? })
+        self.distinct(Payment { sender, receiver, amount, reference, expires: self.expiry().await? })
     }
 
     /// The `expires` that [`Self::sign`] would choose now. One serves for a whole batch.
@@ -68,9 +77,11 @@ impl Client {
 
     /// How many blocks a transfer that is signed here lives.
     pub fn validity(&self) -> Height {
-        let wanted =
-            if self.at_till { self.blocks_in(TILL_VALIDITY).max(LEAST_TILL_BLOCKS) } else { VALIDITY_BLOCKS };
-        wanted.min(self.longest_validity())
+        if self.at_till { self.till_validity() } else { VALIDITY_BLOCKS.min(self.longest_validity()) }
+    }
+
+    pub(crate) fn till_validity(&self) -> Height {
+        self.blocks_in(TILL_VALIDITY).max(LEAST_TILL_BLOCKS).min(self.longest_validity())
     }
 
     fn longest_validity(&self) -> Height {
@@ -146,10 +157,13 @@ impl Client {
         let receipt = tokio::select! {
             biased;
             receipt = self.offer_until_refused(&self.timing, &offer, &heard, is_over) => receipt,
-            found = expiry => return found.ok_or(Error::Expired(expires)),
+            found = expiry => Some(found.ok_or(Error::Expired(expires))?),
             () = sleep(self.timing.submit) => None,
         };
-        receipt.ok_or_else(|| Error::Undecided { id, faults: self.roster.faults(&heard) })
+        own_receipt(
+            transfer,
+            receipt.ok_or_else(|| Error::Undecided { id, faults: self.roster.faults(&heard) })?,
+        )
     }
 
     /// Only a node that has come to the `least` height judges the transfer.

@@ -57,6 +57,7 @@ impl Run {
         while let Some((place, outcome)) = outcomes.next().await {
             let receipt = match outcome {
                 Ok(receipt) => receipt,
+                Err(Error::Duplicate(receipt)) => *receipt,
                 Err(Error::Expired(_)) => continue,
                 Err(_) => return Ok(false),
             };

@@ -242,12 +242,12 @@ impl Run {
         let (mut paid, mut expired, mut failure) = (Vec::new(), Vec::<(usize, Height)>::new(), None);
         let (mut doubt, outcomes) = (Ok(()), self.client.submit_batch(&transfers));
         for ((&place, sent), outcome) in places.iter().zip(&transfers).zip(outcomes.await) {
+            let outcome = match outcome {
+                Err(Error::Duplicate(it)) => Ok((signer.mark_of(&it.transfer, sent.payment.expires), *it)),
+                outcome => outcome.map(|receipt| (Mark::Own, receipt)),
+            };
             match outcome {
-                Ok(receipt) => {
-                    let mark = match receipt.transfer == *sent {
-                        true => Mark::Own,
-                        false => signer.mark_of(&receipt.transfer, sent.payment.expires),
-                    };
+                Ok((mark, receipt)) => {
                     match self.is_paid_by(place, mark, &receipt) {
                         Ok(true) => paid.push((place, receipt)),
                         // Another payout has made the same payment. The row is paid in the next period.

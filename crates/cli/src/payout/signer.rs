@@ -1,11 +1,9 @@
 //! Signatures that tell whose transfer the chain has taken.
 //!
-//! Two payouts can make the very same payment, which the chain takes once. A transfer's id leaves out its signature, but a block
-//! keeps it. So each payout derives Ed25519's secret nonce from its own salt too, and counts only what bears its own signature.
+//! Two payouts can make the very same payment, which the chain takes once. So each payout [marks](AccountKey::marked) its
+//! signatures with its salt, and counts only what bears its own signature.
 
-use ed25519_dalek::hazmat::{ExpandedSecretKey, raw_sign};
-use ed25519_dalek::{Sha512, VerifyingKey};
-use tidewater_chain::{AccountKey, Domain, Hash, Height, Payment, Signature, Transfer};
+use tidewater_chain::{AccountKey, Hash, Height, Payment, Transfer};
 
 use super::plan::Plan;
 
@@ -20,19 +18,16 @@ pub(super) enum Mark {
 
 pub(super) struct Signer {
     chain_id: Hash,
-    secret: ExpandedSecretKey,
-    public: VerifyingKey,
+    marked: AccountKey,
     /// For a payout that was begun with plain signatures.
     plain: Option<AccountKey>,
 }
 
 impl Signer {
     pub(super) fn new(seed: &[u8; 32], plan: &Plan) -> Self {
-        let mut secret = ExpandedSecretKey::from(seed);
-        // The nonce is the hash of this and the message, so it stays secret, and no two messages share one.
-        secret.hash_prefix = Hash::of(&[b"tidewater/payout nonce", &secret.hash_prefix, &plan.salt.0]).0;
-        let plain = plan.began_without_id().then(|| AccountKey::from_seed(seed));
-        Self { chain_id: plan.order.chain_id, public: VerifyingKey::from(&secret), secret, plain }
+        let key = AccountKey::from_seed(seed);
+        let marked = key.marked(&plan.salt);
+        Self { chain_id: plan.order.chain_id, marked, plain: plan.began_without_id().then_some(key) }
     }
 
     /// For a transfer that was `taken` in the period that ends at `expires`.
@@ -46,9 +41,7 @@ impl Signer {
     }
 
     pub(super) fn sign(&self, payment: Payment) -> Transfer {
-        let message = Domain::Transfer.message(&self.chain_id, &payment);
-        let signature = raw_sign::<Sha512>(&self.secret, &message, &self.public);
-        Transfer { payment, signature: Signature(signature.to_bytes()) }
+        self.marked.sign(&self.chain_id, payment)
     }
 }
 

@@ -49,7 +49,8 @@ impl Chain {
         folder.ok("keygen account shop.key");
         folder.write("balances.csv", format!("{},500000", folder.ok("address shop.key")));
         // With their true times, no two runs make the same blocks.
-        let terms = format!("--slot-ms 100 --start-ms {} {options}", tidewater_node::wall_clock_ms());
+        let slot = if options.contains("--slot-ms") { "" } else { "--slot-ms 100" };
+        let terms = format!("{slot} --start-ms {} {options}", tidewater_node::wall_clock_ms());
         folder.ok(&format!("genesis --name harbour {terms} --balances balances.csv {entries}"));
         chain.each(chain.all(), "cp genesis.json accounts.bin v#");
         chain

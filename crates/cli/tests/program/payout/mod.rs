@@ -30,7 +30,7 @@ use crate::common::{Folder, Process, eventually, free_ports, signal};
 const LINES: u64 = 4_500;
 const AMOUNT: u64 = 1_000;
 
-fn balance(folder: &Folder, address: impl std::fmt::Display, api: &str) -> u64 {
+pub(crate) fn balance(folder: &Folder, address: impl std::fmt::Display, api: &str) -> u64 {
     folder.json(&format!("balance {address} --api {api}"))["balance"].as_str().unwrap().parse().unwrap()
 }
 
@@ -173,7 +173,7 @@ fn problem(status: u16, code: &str) -> Option<Answer> {
 }
 
 /// Starts a proxy that passes on each request for which `answer` has none, and gives its address.
-fn proxy(api: &str, answer: impl Fn(&str) -> Option<Answer> + Send + Sync + 'static) -> String {
+pub(crate) fn proxy(api: &str, answer: impl Fn(&str) -> Option<Answer> + Send + Sync + 'static) -> String {
     let (listener, answer) = (TcpListener::bind("127.0.0.1:0").unwrap(), Arc::new(answer));
     let (address, api) = (listener.local_addr().unwrap().to_string(), api.to_owned());
     thread::spawn(move || {
@@ -213,7 +213,7 @@ fn body_of(message: &str) -> String {
     message.split_once("\r\n\r\n").unwrap().1.to_owned()
 }
 
-fn get(api: &str, path: &str) -> String {
+pub(crate) fn get(api: &str, path: &str) -> String {
     let mut node = TcpStream::connect(api).unwrap();
     node.write_all(format!("GET {path} HTTP/1.0\r\n\r\n").as_bytes()).unwrap();
     body_of(&io::read_to_string(node).unwrap())

@@ -1,0 +1,164 @@
+//! Equal payments that are signed at one height are two payments, or one of them fails and says why.
+
+use std::convert::Infallible;
+use std::sync::Arc;
+
+use serde_json::Value;
+use tidewater_chain::testing::account_key;
+use tidewater_chain::{AccountKey, Address, Domain, Payment, Reference, Signature, Transfer};
+use tidewater_client::{AccountSigner, Client, Error};
+
+use crate::chain::Chain;
+use crate::common::eventually;
+use crate::payout::{balance, get, proxy};
+
+const TAG: Reference = Reference([7; 16]);
+
+/// A running chain, and a node at which its height stands still.
+struct Exchange {
+    chain: Chain,
+    api: String,
+    standing: String,
+    customer: Address,
+}
+
+impl Exchange {
+    fn new() -> Self {
+        let mut chain = Chain::prepare_with(&[1], 0, "--replay-window 4096 --slot-ms 400");
+        chain.launch();
+        let api = format!("127.0.0.1:{}", chain.port(0));
+        let answers = ["/v1/status", "/v1/barrier"].map(|path| (path, get(&api, path)));
+        let standing = proxy(&api, move |request| {
+            answers.iter().find(|(path, _)| request.contains(path)).map(|(_, body)| (200, body.clone()))
+        });
+        Self { chain, api, standing, customer: account_key(101).address() }
+    }
+
+    fn client(&self) -> Client {
+        let genesis = self.chain.folder.read("genesis.json");
+        let chain = tidewater_chain::Chain::from_json(genesis.as_bytes()).unwrap();
+        Client::new(Arc::new(chain), vec![self.standing.parse().unwrap()])
+    }
+
+    fn key(&self) -> AccountKey {
+        AccountKey::from_seed(&tidewater_node::read_seed(&self.chain.folder.path("shop.key")).unwrap())
+    }
+
+    fn paid(&self) -> u64 {
+        balance(&self.chain.folder, self.customer, &self.api) / 250
+    }
+
+    /// Runs a withdrawal with each of these `options`, all at once, and gives their exit statuses.
+    fn withdraw<const N: usize>(&self, options: [&str; N]) -> [i32; N] {
+        let Self { chain, standing, customer, .. } = self;
+        let order =
+            format!("transfer --key shop.key --to {customer} --amount 250 --reference 7 --api {standing}");
+        let runs = options.map(|it| chain.folder.spawn(&format!("{order} {it}"), "log"));
+        runs.map(|mut run| run.0.wait().unwrap().code().unwrap())
+    }
+}
+
+/// A signer whose signatures cannot be marked.
+struct Module(AccountKey, tidewater_chain::Hash);
+
+impl AccountSigner for Module {
+    type Error = Infallible;
+
+    fn address(&self) -> Address {
+        self.0.address()
+    }
+
+    async fn sign(&self, message: &[u8]) -> Result<Signature, Infallible> {
+        let head = Domain::Transfer.message(&self.1, &()).len();
+        Ok(self.0.sign(&self.1, borsh::from_slice::<Payment>(&message[head..]).unwrap()).signature)
+    }
+}
+
+#[test]
+fn equal_transfers_of_several_runs_at_one_height_are_each_paid() {
+    let exchange = Exchange::new();
+    assert_eq!(exchange.withdraw(["--receipt a.json", "--receipt b.json", "", ""]), [0; 4]);
+    assert_eq!(exchange.paid(), 4);
+    assert_eq!(exchange.withdraw([""]), [0]);
+    assert_eq!(exchange.paid(), 5);
+}
+
+#[test]
+fn equal_transfers_of_runs_that_share_a_receipt_are_paid_once() {
+    let exchange = Exchange::new();
+    let mut statuses = exchange.withdraw(["--receipt a.json"; 4]);
+    statuses.sort_unstable();
+    assert_eq!((statuses, exchange.paid()), ([0, 3, 3, 3], 1));
+}
+
+#[tokio::test]
+async fn a_saved_transfer_is_not_given_the_receipt_of_an_equal_payment() {
+    let exchange = Exchange::new();
+    let (client, key, folder) = (exchange.client(), exchange.key(), &exchange.chain.folder);
+    let first = client.sign(&key, exchange.customer, 250, TAG).await.unwrap();
+    let second = client.sign_prepared(&key, first.payment);
+    let receipt = client.submit(&first).await.unwrap();
+    let is_duplicate =
+        |outcome: &Result<_, _>| matches!(outcome, Err(Error::Duplicate(it)) if it.transfer == first);
+    assert!(is_duplicate(&client.submit(&second).await));
+    for order in [[first, second], [second, first]] {
+        for (sent, outcome) in order.iter().zip(client.submit_batch(&order).await) {
+            assert_eq!((outcome.is_ok(), is_duplicate(&outcome)), (*sent == first, *sent == second));
+        }
+    }
+
+    let submit = |transfer: Transfer, name: &str| {
+        folder.write("saved.json", serde_json::json!(transfer));
+        folder.run(&format!("submit saved.json --receipt {name} --json --api {}", exchange.api))
+    };
+    let refused = submit(second, "second.json");
+    let said: Value = serde_json::from_slice(&refused.stderr).unwrap();
+    assert_eq!((refused.status.code(), said["code"].as_str()), (Some(3), Some("duplicate")));
+    assert!(!folder.path("second.json").exists() && !folder.path("second.pending.json").exists());
+    assert!(submit(receipt.transfer, "first.json").status.success());
+    assert_eq!(exchange.paid(), 1);
+}
+
+#[tokio::test]
+async fn an_audit_does_not_take_an_equal_payment_for_the_transfer() {
+    let exchange = Exchange::new();
+    let (client, key) = (exchange.client(), exchange.key());
+    let mut payment = client.prepare(key.address(), exchange.customer, 250, TAG).await.unwrap();
+    let (mut first, height) = (None, || exchange.chain.height(0).unwrap());
+    while first.is_none() {
+        payment.expires = height() + 5;
+        first = client.submit(&client.sign_prepared(&key, payment)).await.ok();
+    }
+    eventually("it is past its last height", || height() > payment.expires);
+    assert!(client.audit(&first.unwrap().transfer).await.is_ok());
+    let outcome = client.audit(&client.sign_prepared(&key, payment)).await;
+    assert!(matches!(outcome, Err(Error::Duplicate(_))), "{outcome:?}");
+}
+
+/// Has each of these clients sign one order with a module, and then submit it. It gives how often that is paid.
+async fn pay_from_a_module(exchange: &Exchange, clients: [Client; 2]) -> u64 {
+    let (module, mut transfers) = (Module(exchange.key(), exchange.chain.folder.chain_id()), Vec::new());
+    for client in &clients {
+        transfers.push(client.sign_with(&module, exchange.customer, 250, TAG).await.unwrap());
+    }
+    for (client, transfer) in clients.iter().zip(&transfers) {
+        client.submit(transfer).await.unwrap();
+    }
+    exchange.paid()
+}
+
+#[tokio::test]
+async fn equal_orders_of_one_client_are_each_paid_from_an_outside_signer() {
+    let exchange = Exchange::new();
+    let client = exchange.client();
+    assert_eq!(pay_from_a_module(&exchange, [client.clone(), client]).await, 2);
+}
+
+/// A known issue.
+#[tokio::test]
+#[should_panic(expected = "two orders have one receipt")]
+async fn equal_orders_of_two_clients_are_each_paid_from_an_outside_signer() {
+    let exchange = Exchange::new();
+    let clients = [exchange.client(), exchange.client()];
+    assert_eq!(pay_from_a_module(&exchange, clients).await, 2, "two orders have one receipt");
+}
