@@ -8,10 +8,10 @@ use serde_json::json;
 use tidewater_chain::AccountKey;
 use tidewater_client::{Client, Timing};
 
+use super::equal_payments::Restored;
 use super::journal::{Journal, ROWS_NAME};
 use super::plan::{Order, PayoutId, Plan};
 use super::signer::Signer;
-use super::without_id::Restored;
 use super::{Run, checks, is_free, is_paid, is_signed, notes, results};
 use crate::block_on;
 use crate::connection::Connection;
@@ -49,8 +49,8 @@ pub(crate) struct Payout {
     /// Make every check, and neither send nor write anything
     #[arg(long)]
     dry_run: bool,
-    /// For a payout that release 0.2.0 began: whether payments on the chain that equal its lines are its own [default: stop at
-    /// one that may be another's]
+    /// Whether lines count as paid by equal payments that were made in another way since the payout began [default: no, but a
+    /// payout that release 0.2.0 began stops at one]
     #[arg(long, value_name = "ANSWER")]
     restored: Option<Restored>,
     // Off by default, for two payouts could count one transfer. Turn it on when `pay` asks, if no other shared a line with this
@@ -72,6 +72,7 @@ impl Payout {
             || self.results_path().exists()
             || self.restored != Some(Restored::No) && notes::has_name(&self.journal);
         block_on(self.pay(out, names_payout)).map_err(|error| match (names_payout, self.dry_run) {
+            _ if matches!(error.downcast_ref(), Some(Failure::Usage(_))) => error,
             (true, _) => Failure::unfinished(error),
             (false, true) => error.context("nothing was sent"),
             (false, false) => Failure::Usage(format!("nothing was sent by this run: {error:#}")).into(),
@@ -119,13 +120,20 @@ impl Payout {
         } else {
             new_plan(&client, order).await?
         };
+        self.check_options(&plan, names_payout)?;
         let journal = match names_payout && !self.dry_run {
             true => Journal::open(&self.journal, plan, &rows),
             false => Journal::read(&self.journal, plan, rows.len()),
         }?;
+        let searched = match self.restored {
+            _ if !names_payout => plan.begun,
+            // Earlier runs may have looked only for the payout's own transfers.
+            Some(Restored::Yes) if !plan.began_without_id() => plan.searched(client.chain()),
+            _ => journal.searched(client.chain()),
+        };
         let run = Run {
             bar: progress("Paying", rows.len() as u64),
-            searched: journal.searched(client.chain()).into(),
+            searched: searched.into(),
             journal: journal.into(),
             signer: Signer::new(&seed, &plan),
             restored: self.restored,
@@ -147,6 +155,20 @@ impl Payout {
             }
             (false, _) => self.rehearse(out, &run, Some(plan.id())).await,
         }
+    }
+
+    /// Whoever gives an option relies on it, so one that could have no effect is refused.
+    fn check_options(&self, plan: &Plan, names_payout: bool) -> Result<()> {
+        let refusal = if self.restored == Some(Restored::Yes) && !names_payout {
+            "`--restored yes` counts what was paid since a payout began, and this would be a new one. Give the --id of the \
+             payout that has begun, or take the paid lines out of the file, and drop that option"
+        } else if self.claim_unmarked && !plan.began_without_id() {
+            "`--claim-unmarked` is only for a payout that release 0.2.0 began, with its journal. To count lines that were \
+             paid in another way, give the payout's --id and `--restored yes`"
+        } else {
+            return Ok(());
+        };
+        Err(Failure::Usage(format!("{refusal}. This run sent nothing")).into())
     }
 
     /// A journal alone names no payout, for it may be last month's.

@@ -205,7 +205,7 @@ impl Journal {
         &self.states
     }
 
-    /// Up to this height, a payment that equals a row without a receipt is another payout's.
+    /// Up to this height, a payment that equals a row without a receipt is another payout's, unless it bears our mark.
     pub(super) fn begun(&self) -> Height {
         self.plan.begun.max(self.disowned)
     }
@@ -217,7 +217,8 @@ impl Journal {
             State::Signed(expires) | State::Expired(expires) | State::Paid { expires, .. } => expires,
         };
         let latest = self.states.iter().map(expiry).max().unwrap_or_default();
-        (chain.first_height_for(latest) - 1).max(self.begun()).max(self.searched)
+        let recorded = self.disowned.max(self.searched);
+        (chain.first_height_for(latest) - 1).max(self.plan.searched(chain)).max(recorded)
     }
 
     /// Notes that these rows are about to be signed.

@@ -3,6 +3,7 @@
 mod audits;
 mod checks;
 mod command;
+mod equal_payments;
 pub mod fuzz;
 mod journal;
 mod notes;
@@ -11,7 +12,6 @@ mod plan;
 mod results;
 mod search;
 mod signer;
-mod without_id;
 
 use std::cell::{Cell, RefCell};
 use std::collections::HashMap;
@@ -28,10 +28,10 @@ use tokio::time::{sleep, timeout};
 
 use self::checks::Schedule;
 pub(crate) use self::command::Payout;
+use self::equal_payments::Restored;
 use self::journal::{Journal, State};
 use self::plan::Plan;
 use self::signer::{Mark, Signer};
-use self::without_id::Restored;
 use crate::failure::Failure;
 use crate::output::note;
 use crate::table::Row;
@@ -64,7 +64,7 @@ struct Run {
     signer: Signer,
     rows: Vec<Row>,
     journal: RefCell<Journal>,
-    /// The user's word, which only a payout of release 0.2.0 needs.
+    /// The user's word on payments that were made in another way.
     restored: Option<Restored>,
     /// Their word that no other payout has made the very transfers that this one would.
     claims_unmarked: bool,

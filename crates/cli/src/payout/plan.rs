@@ -6,7 +6,7 @@ use std::str::FromStr;
 
 use anyhow::{Result, ensure};
 use borsh::{BorshDeserialize, BorshSerialize};
-use tidewater_chain::{Address, Hash, Height, Payment, Reference};
+use tidewater_chain::{Address, Chain, Hash, Height, Payment, Reference};
 
 use crate::table::Row;
 
@@ -112,6 +112,11 @@ impl Plan {
 
     pub(super) fn began_without_id(&self) -> bool {
         self.format == FORMAT_WITHOUT_ID
+    }
+
+    /// A height up to which no block can hold a transfer of this payout. Retired keys may have put `begun` too high for that.
+    pub(super) fn searched(&self, chain: &Chain) -> Height {
+        self.begun.min(chain.first_height_for(self.first_expiry) - 1)
     }
 
     /// The payment of the row at `place`. It is the same transfer however often it is signed.

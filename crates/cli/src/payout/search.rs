@@ -51,12 +51,14 @@ impl Run {
         if expired > self.searched.get() && !self.heeds_equal_payments() {
             self.searched.set(self.client.height().await?.clamp(self.searched.get(), expired));
         }
-        let first = self.searched.get() + 1;
+        let (first, unreferenced) = (self.searched.get() + 1, self.unreferenced());
         let bar = progress("Searching the blocks", (through + 1).saturating_sub(first));
         let (mut blocks, mut saved_at) = (self.client.blocks(first), Instant::now());
         while self.searched.get() < through && !wanted.is_empty() {
             let height = self.searched.get() + 1;
-            self.search_block(&self.next_block(&mut blocks, height).await?, &mut wanted)?;
+            let block = self.next_block(&mut blocks, height).await?;
+            self.search_block(&block, &mut wanted)?;
+            unreferenced.iter().try_for_each(|rows| self.refuse_lookalikes(&block, rows))?;
             self.searched.set(height);
             bar.inc(1);
             if saved_at.elapsed() >= SAVE_INTERVAL {

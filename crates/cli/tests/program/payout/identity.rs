@@ -4,8 +4,10 @@ use std::collections::HashMap;
 use std::fs;
 use std::process::Command;
 
+use tidewater_chain::Hash;
 use tidewater_chain::testing::account_key;
 
+use super::without_id::Release;
 use super::{AMOUNT, Rent, balance};
 use crate::common::{Folder, Process, free_ports};
 
@@ -138,4 +140,21 @@ fn two_payouts_that_make_the_same_transfer_each_pay_their_own() {
             .map(|id| folder.read(&format!("{turn}{id}/results.csv")).rsplit(',').nth(3).unwrap().to_owned())
     });
     assert!(first[0] != first[1] && first == second, "{first:?} {second:?}");
+}
+
+/// Retired keys can prove any height to the dry run that makes an id.
+#[test]
+fn an_id_that_began_at_an_inflated_height_pays_no_line_twice() {
+    let Release { rent, order, .. } = Release::with(256, &[None]);
+    let (begun, nonce) = (rent.height() + 200, 7_u64);
+    let (first_expiry, folder) = (begun + 20, &rent.chain.folder);
+    let rest = borsh::to_vec(&(begun, first_expiry, nonce)).unwrap();
+    let checksum = Hash::of(&[b"tidewater/payout id", &order, &rest]).to_string();
+    rent.id.set(format!("{begun}-{first_expiry}-{nonce:016x}{}", &checksum[..16])).unwrap();
+    rent.pay("j", 0, "");
+    assert_eq!(rent.paid(), 1);
+    // A run that has lost the journal finds that transfer in the blocks.
+    rent.outlast_transfers();
+    rent.pay_at(&rent.without_excerpts(), "lost", 0, "");
+    assert_eq!(rent.paid(), 1, "{}", folder.read("log"));
 }

@@ -1,5 +1,6 @@
 //! `tidewater pay` pays each line once, whatever happens to it.
 
+mod by_hand;
 mod checks;
 mod files;
 mod identity;

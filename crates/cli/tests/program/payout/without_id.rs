@@ -15,7 +15,7 @@ pub(super) struct Release {
     pub(super) rent: Rent,
     key: AccountKey,
     /// The chain, the sender and the hash of the rows.
-    order: Vec<u8>,
+    pub(super) order: Vec<u8>,
     begun: u64,
     pub(super) expires: u64,
 }

@@ -1,7 +1,10 @@
-//! Release 0.2.0 signed a payout as any other sender does, so only the user knows whose an equal payment is.
+//! Only the user knows whose an equal payment without the payout's mark is: one made by hand, or any of release 0.2.0.
 
-use anyhow::{Result, ensure};
-use tidewater_chain::Receipt;
+use std::collections::{HashMap, HashSet};
+
+use anyhow::{Result, bail, ensure};
+use tidewater_chain::{Address, Receipt, Reference};
+use tidewater_client::ProvenBlock;
 
 use super::journal::State;
 use super::signer::Mark;
@@ -9,7 +12,7 @@ use super::{Run, lacks_receipt, notes};
 use crate::dates::date;
 use crate::output::note;
 
-/// Whether a journal was restored from a backup, or lost.
+/// Whether the chain has paid lines that the journal does not know of.
 #[derive(Debug, Clone, Copy, PartialEq, clap::ValueEnum)]
 pub(super) enum Restored {
     /// Count the lines that are found on the chain as paid
@@ -18,10 +21,55 @@ pub(super) enum Restored {
     No,
 }
 
+/// The rows that have neither a reference nor a receipt. A payment by hand cannot bear the reference that the id gives them.
+pub(super) struct Unreferenced {
+    /// By receiver and amount.
+    places: HashMap<(Address, u64), Vec<usize>>,
+    /// The terms of all the payout's rows.
+    known: HashSet<(Address, u64, Reference)>,
+}
+
 impl Run {
+    /// Those rows, if the user of a payout with an id has asked for payments by hand to be counted.
+    pub(super) fn unreferenced(&self) -> Option<Unreferenced> {
+        if self.plan.began_without_id() || !self.heeds_equal_payments() {
+            return None;
+        }
+        let mut places = HashMap::<_, Vec<_>>::new();
+        for place in self.places(lacks_receipt).into_iter().filter(|&it| self.rows[it].reference.is_none()) {
+            places.entry((self.rows[place].address, self.rows[place].amount.get())).or_default().push(place);
+        }
+        let payments = self.rows.iter().enumerate().map(|(place, row)| self.plan.payment(place, row, 0));
+        let known = payments.map(|it| (it.receiver, it.amount, it.reference)).collect();
+        Some(Unreferenced { places, known })
+    }
+
+    /// Fails if `block` has a payment that may have been meant for one of those `rows`.
+    pub(super) fn refuse_lookalikes(&self, block: &ProvenBlock, rows: &Unreferenced) -> Result<()> {
+        let (height, journal) = (block.proof().header.height, self.journal.borrow());
+        for transfer in block.block().body().transfers().iter().filter(|_| height > journal.begun()) {
+            let paid = &transfer.payment;
+            if paid.sender == self.plan.order.sender
+                && !rows.known.contains(&(paid.receiver, paid.amount, paid.reference))
+                && let Some(places) = rows.places.get(&(paid.receiver, paid.amount))
+                && let Some(&place) = places.iter().find(|&&it| lacks_receipt(&journal.states()[it]))
+            {
+                bail!(
+                    "line {}: this account paid the same amount to the same address at height {height}, in transfer {}, \
+                     but the line has no reference to tell it by.\nIf that was another payment, drop `--restored yes`. \
+                     Otherwise never run this id again: pay only the lines that the sender's statement lacks, under a \
+                     new id",
+                    self.rows[place].line,
+                    transfer.id(&self.client.chain().id())
+                );
+            }
+        }
+        Ok(())
+    }
+
     /// Whether a payment that was made in another way may stand for a row. Only whole blocks show those.
     pub(super) fn heeds_equal_payments(&self) -> bool {
-        self.plan.began_without_id() && self.restored != Some(Restored::No)
+        self.restored.map_or(self.plan.began_without_id(), |it| it == Restored::Yes)
     }
 
     /// Looks for such payments before a transfer that can still take effect is sent again.
@@ -57,8 +105,8 @@ impl Run {
         let is_open =
             lacks_receipt(&state) && ![State::Signed(expires), State::Expired(expires)].contains(&state);
         let advice = match mark {
-            _ if receipt.block.header.height <= begun => return Ok(false),
             Mark::Own => return Ok(true),
+            _ if receipt.block.header.height <= begun => return Ok(false),
             // Its reference comes from this payout's salt.
             Mark::Plain if self.rows[place].reference.is_none() => return Ok(true),
             Mark::Plain => {
@@ -66,7 +114,7 @@ impl Run {
                  began with it. Add `--claim-unmarked` to count such lines as paid. If another payout has counted one \
                  too, then pay that line in a new payout."
             }
-            Mark::Other if is_open && self.heeds_equal_payments() => {
+            Mark::Other if is_open && self.heeds_equal_payments() || self.restored == Some(Restored::Yes) => {
                 "If lines of this payout were paid in another way, add `--restored yes` to count them as paid. If \
                  they are to be paid once more, add `--restored no`."
             }

@@ -1,0 +1,60 @@
+//! A line that was paid in another way is counted under `--restored yes`, and no option is ignored.
+
+use tidewater_chain::testing::account_key;
+
+use super::{AMOUNT, Rent};
+
+impl Rent {
+    fn pay_by_hand(&self, reference: &str) {
+        let (to, api) = (account_key(101).address(), &self.api);
+        let order = format!("--to {to} --amount {AMOUNT} --reference {reference}");
+        self.chain.folder.ok(&format!("transfer --key shop.key {order} --api {api}"));
+    }
+}
+
+#[test]
+fn a_payout_with_an_id_counts_a_line_that_was_paid_by_hand() {
+    let rent = Rent::with_reference();
+    rent.sign();
+    rent.pay_by_hand("rent");
+    let counts = rent.chain.folder.json(&rent.command("j --restored yes --dry-run", &rent.api));
+    assert_eq!([&counts["paid"], &counts["would_pay"]], [1, 0]);
+    for journal in ["j", "lost"] {
+        rent.pay(&format!("{journal} --restored yes"), 0, "did not sign");
+        assert_eq!(rent.paid(), 1);
+    }
+}
+
+#[test]
+fn a_payment_by_hand_is_counted_though_an_earlier_run_has_searched_past_it() {
+    let rent = Rent::with_reference();
+    rent.command("j", &rent.api);
+    rent.pay_by_hand("rent");
+    rent.leave(0);
+    rent.pay("j", 3, "holds 0");
+    rent.pay("j --restored yes", 0, "did not sign");
+    assert_eq!((&*rent.outcome(), rent.paid()), ("paid", 1));
+}
+
+#[test]
+fn a_payment_by_hand_that_may_be_of_a_line_without_a_reference_stops_the_payout() {
+    let rent = Rent::new();
+    rent.command("j", &rent.api);
+    rent.pay_by_hand("rent");
+    rent.pay("j --restored yes", 3, "no reference to tell it by");
+    assert_eq!(rent.paid(), 1);
+    rent.pay("j --restored no", 0, "");
+    assert_eq!(rent.paid(), 2);
+}
+
+#[test]
+fn an_option_that_could_have_no_effect_is_refused() {
+    let rent = Rent::with_reference();
+    rent.pay("j --claim-unmarked", 2, "only for a payout that release 0.2.0 began");
+    for options in ["--restored yes", "--restored yes --dry-run", "--claim-unmarked --dry-run"] {
+        let output = rent.chain.folder.run(&Rent::unnamed(&format!("new {options}"), &rent.api));
+        let said = String::from_utf8_lossy(&output.stderr);
+        assert!(output.status.code() == Some(2) && !said.contains("Would pay"), "{options}: {output:?}");
+    }
+    assert!(rent.paid() == 0 && !rent.chain.folder.path("j").exists());
+}
