@@ -38,6 +38,7 @@
 //! submitting in bulk, whose answers [`Receipts`] checks.
 
 mod ancestry;
+mod attested_height;
 mod backoff;
 mod balances;
 mod batch;

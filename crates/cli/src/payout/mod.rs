@@ -4,6 +4,7 @@ mod audits;
 mod checks;
 mod command;
 mod equal_payments;
+mod freshness;
 pub mod fuzz;
 mod journal;
 mod notes;

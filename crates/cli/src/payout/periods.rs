@@ -12,6 +12,7 @@ use tidewater_chain::{Height, UnixMs};
 use tidewater_node::wall_clock_ms;
 use tokio::time::{sleep, timeout};
 
+use super::freshness::Challenge;
 use super::journal::State;
 use super::{ROUNDS, Run, is_free};
 use crate::dates::date;
@@ -27,7 +28,7 @@ pub(super) struct Periods {
 }
 
 impl Periods {
-    fn margin(&self) -> Height {
+    pub(super) fn margin(&self) -> Height {
         MARGIN_BLOCKS.min(self.length / 8)
     }
 
@@ -143,8 +144,13 @@ impl Run {
         let latest = async || self.client.current_height().await.map(|now| periods.latest_signed(now));
         let mut end = latest().await?;
         for _ in 0..ROUNDS {
+            let challenge = self.choose_challenge().await?;
             self.search_through(end).await?;
-            if self.places(is_free).is_empty() || latest().await? <= end && self.is_new(end, began).await? {
+            if self.places(is_free).is_empty() {
+                return Ok(true);
+            }
+            let Some(challenge) = challenge else { break };
+            if self.has_just_ended(end, began, challenge).await? {
                 return Ok(true);
             }
             end = latest().await?.max(periods.expiry_above(end));
@@ -152,10 +158,12 @@ impl Run {
         Ok(false)
     }
 
-    /// Whether the block at `height` was made after `since`, and only just now. Lying nodes can play an old part of the chain
-    /// again, with its heights and read barriers, but cannot give its blocks new dates.
-    async fn is_new(&self, height: Height, since: UnixMs) -> Result<bool> {
-        let Some(proof) = self.client.proof(height).await? else { return Ok(false) };
+    /// Whether the period whose last block is at `height` has ended after `since`, and its margin has not. The answer to a
+    /// `challenge` shows that whatever the clock reads. The date must agree, for a fifth of a retired committee could answer too.
+    async fn has_just_ended(&self, height: Height, since: UnixMs, challenge: Challenge) -> Result<bool> {
+        let last = height + self.periods().margin().saturating_sub(1);
+        let (proof, answer) = tokio::join!(self.client.proof(height), self.challenge(challenge, last));
+        let Some(proof) = proof? else { return Ok(false) };
         // Earlier leaders may have put the chain's time ahead.
         let made = proof.header.time.unix_ms.min(proof.header.time.leader_ms);
         let (chain, now) = (self.client.chain(), wall_clock_ms());
@@ -168,7 +176,11 @@ impl Run {
                 date(now)
             ));
         }
-        let is_new = is_recent && made >= since;
+        let is_in_margin = answer.is_some_and(|(then, asked)| {
+            let blocks_since = asked.elapsed().div_duration_f64(chain.slot_time()) as Height;
+            then.saturating_add(blocks_since) <= last
+        });
+        let is_new = is_in_margin && is_recent && made >= since;
         if is_new {
             note(&format!(
                 "The unpaid lines are proven to be so as of block {height}, dated {}.",
@@ -177,17 +189,6 @@ impl Run {
         }
         Ok(is_new)
     }
-}
-
-/// A known issue. The machine's clock is all that tells a replay from the present.
-#[test]
-#[should_panic(expected = "an old block passes for new")]
-fn a_replayed_block_is_not_new_to_a_clock_that_has_gone_back() {
-    let (periods, slot) = (Periods { first_expiry: 150, length: 256 }, Duration::from_millis(400));
-    let (made, day) = (1_800_000_000_000, 86_400_000);
-    let now = made + day + 500;
-    assert!(!periods.is_in_margin(made, now, slot));
-    assert!(!periods.is_in_margin(made, now - day, slot), "an old block passes for new");
 }
 
 #[test]

@@ -55,7 +55,7 @@ async fn every_route_refuses_a_query_parameter_that_it_does_not_know() {
     let hex = "00".repeat(32);
     for (route, operations) in description["paths"].as_object().unwrap() {
         let path = route.replace("{address}", &Address([0; 32]).to_string()).replace("{id}", &hex);
-        let path = path.replace("{height}", "1").replace("{slot}", "1");
+        let path = path.replace("{height}", "1").replace("{slot}", "1").replace("{challenge}", &hex);
         for method in operations.as_object().unwrap().keys().map(|method| method.to_uppercase()) {
             // `height` names a part of one route's path, which does not make it a query parameter.
             let query = if route == "/v1/blocks" { "from=1&height=2" } else { "height=2" };

@@ -3,12 +3,13 @@
 use std::time::Duration;
 
 use axum::Json;
-use axum::extract::{Query, Request, State};
+use axum::extract::{Path, Query, Request, State};
 use axum::http::HeaderValue;
 use axum::http::header::CACHE_CONTROL;
 use axum::middleware::Next;
 use axum::response::Response;
 use tidewater_api::{Barrier, BarrierQuery, Code, MinHeightQuery};
+use tidewater_chain::{Hash, SignedBarrier};
 use tokio::time::timeout;
 
 use super::Shared;
@@ -26,6 +27,21 @@ const MIN_HEIGHT_WAIT: Duration = Duration::from_secs(1);
     responses((status = 200, description = "The height", body = Barrier)))]
 pub(super) async fn barrier(State(api): Shared, Query(query): Query<BarrierQuery>) -> Reply<Json<Barrier>> {
     Ok(Json(Barrier { height: api.node.barrier(query).await? }))
+}
+
+/// A read barrier, signed together with a challenge. Only validators answer.
+///
+/// Those of a fifth of the stake prove to whoever has just drawn the challenge that the chain was no further.
+#[utoipa::path(get, path = "/v1/barrier/{challenge}", tag = "chain",
+    params(("challenge" = Hash, Path, description = "32 random bytes")),
+    responses((status = 200, description = "The signed height", body = SignedBarrier)))]
+pub(super) async fn signed_barrier(
+    State(api): Shared,
+    Path(challenge): Path<Hash>,
+) -> Reply<Json<SignedBarrier>> {
+    let keys = api.node.keys.as_ref().ok_or_else(|| explain(Code::NotFound, "a follower signs nothing"))?;
+    let height = api.node.barrier(BarrierQuery::default()).await?;
+    Ok(Json(SignedBarrier::new(&api.node.chain.id(), keys, &challenge, height)))
 }
 
 /// Holds a request back until the node has reached its `min_height`. A route takes one by listing [`MinHeightQuery`].

@@ -136,6 +136,7 @@ fn router(node: Arc<Service>, desk: Desk, room: Room) -> Router {
         .routes(routes!(excerpts::excerpts))
         .routes(routes!(stream::submit_many))
         .routes(routes!(freshness::barrier))
+        .routes(routes!(freshness::signed_barrier))
         .routes(routes!(queries::account))
         .routes(routes!(statements::statement))
         .routes(routes!(statements::follow_account))

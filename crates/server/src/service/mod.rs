@@ -13,7 +13,7 @@ use std::sync::atomic::{AtomicU64, Ordering::SeqCst};
 use parking_lot::Mutex;
 use tidewater_api::{BarrierQuery, Code, Event};
 use tidewater_archive::MAX_QUESTIONS;
-use tidewater_chain::{Chain, Evidence, Height, SharedProof};
+use tidewater_chain::{Chain, Evidence, Height, SharedProof, ValidatorKeys};
 use tidewater_store::Archive;
 use tokio::sync::broadcast;
 
@@ -41,6 +41,8 @@ pub struct Service {
     pub(crate) backend: Arc<dyn Backend>,
     /// The most that it sends of whole blocks, at the default block limit. `None` is no limit.
     pub blocks_mb_per_s: Option<NonZeroU32>,
+    /// With which a validator signs read barriers.
+    pub keys: Option<ValidatorKeys>,
     pub(crate) registers: Registers,
     pub(crate) archive: Archive,
     block_reads: Gate,
@@ -74,6 +76,7 @@ impl Service {
             metrics,
             backend,
             blocks_mb_per_s: None,
+            keys: None,
             registers,
             archive,
             block_reads,

@@ -3,6 +3,7 @@
 mod by_hand;
 mod checks;
 mod files;
+mod freshness;
 mod identity;
 mod known_issues;
 mod progress;

@@ -1,0 +1,86 @@
+//! A line is called `unpaid` only once the chain has answered a random number.
+
+use std::process::Command;
+
+use tidewater_chain::Transfer;
+
+use super::{AMOUNT, Rent, balance, get, problem, proxy};
+
+/// Makes the wall clock of a process stand at `STOPPED_MS`.
+const STOPPED_CLOCK: &str = r#"
+#include <stdlib.h>
+#include <sys/syscall.h>
+#include <time.h>
+#include <unistd.h>
+int clock_gettime(clockid_t clock, struct timespec *now) {
+    if (clock != CLOCK_REALTIME) return syscall(SYS_clock_gettime, clock, now);
+    long long ms = atoll(getenv("STOPPED_MS"));
+    *now = (struct timespec){ms / 1000, ms % 1000 * 1000000};
+    return 0;
+}
+"#;
+
+impl Rent {
+    /// A proxy that signs no barrier, as a follower.
+    fn unsigned(&self, before: &str) -> String {
+        proxy(before, |request| problem(404, "not_found").filter(|_| request.contains("/v1/barrier/")))
+    }
+}
+
+/// A line is paid in the second period, which leaves so much. Then the machine and its clock go back, and the nodes show the first
+/// period's end as the present.
+fn replay_to_a_clock_that_has_gone_back(left: u64) {
+    let rent = Rent::with(32, "--least-balance 1");
+    let folder = &rent.chain.folder;
+    rent.leave(AMOUNT + left);
+    let end = serde_json::from_str::<Transfer>(&rent.sign()).unwrap().payment.expires;
+    rent.outlast_transfers();
+    rent.pay("j", 0, "");
+    rent.shell("rm -r j/receipts");
+    rent.keep_only_step_0();
+
+    let block: serde_json::Value =
+        serde_json::from_str(&get(&rent.api, &format!("/v1/blocks/{end}"))).unwrap();
+    let dates = ["unix_ms", "leader_ms"].map(|it| block["proof"]["header"]["time"][it].as_u64().unwrap());
+    folder.write("clock.c", STOPPED_CLOCK);
+    let mut compiler = Command::new("cc");
+    compiler.args(["-shared", "-fPIC", "-o", "clock.so", "clock.c"]).current_dir(folder.path(""));
+    assert!(compiler.status().unwrap().success());
+    // It lets no new transfer through.
+    let liar = proxy(&rent.false_height_proxy(move |_| end), |request| {
+        problem(422, "expired").filter(|_| request.starts_with("POST"))
+    });
+    let mut run = folder.command(&rent.command("j", &liar));
+    run.env("LD_PRELOAD", folder.path("clock.so")).env("STOPPED_MS", dates[0].min(dates[1]).to_string());
+    let output = run.output().unwrap();
+    let (ended, said) = ((output.status.code(), rent.outcome()), String::from_utf8_lossy(&output.stderr));
+    assert!(said.contains(&format!("holds {left}")), "the run should have believed the old height: {said}");
+    assert!(matches!((ended.0, &*ended.1), (Some(0), "paid") | (Some(3), "undecided")), "{ended:?}: {said}");
+    assert_eq!(rent.paid(), 1);
+}
+
+#[test]
+fn a_replayed_period_has_no_paid_line_called_unpaid_though_the_clock_has_gone_back() {
+    replay_to_a_clock_that_has_gone_back(0);
+}
+
+#[test]
+fn a_replayed_period_has_no_paid_line_called_unpaid_though_the_sender_could_pay_itself() {
+    replay_to_a_clock_that_has_gone_back(AMOUNT / 2);
+}
+
+#[test]
+fn where_no_barrier_is_signed_a_line_ends_unpaid_once_the_sender_can_pay_itself() {
+    let rent = Rent::with(64, "--least-balance 1");
+    let (folder, follower) = (&rent.chain.folder, rent.unsigned(&rent.api));
+    rent.command("j", &follower);
+    rent.leave(AMOUNT / 2);
+    rent.pay_at(&follower, "j", 3, "will pay itself");
+    assert_eq!(rent.outcome(), "unpaid", "{}", folder.read("log"));
+    assert_eq!(balance(folder, folder.ok("address shop.key"), &rent.api), AMOUNT / 2);
+
+    rent.leave(0);
+    rent.pay_at(&follower, "j", 3, "a fifth of the stake");
+    assert_eq!(rent.outcome(), "undecided");
+    rent.pay("j", 3, "0 undecided and 1 unpaid");
+}

@@ -1,0 +1,26 @@
+//! An upper bound on the chain's height that rests neither on the nodes' word nor on a clock.
+
+use std::time::Duration;
+
+use tidewater_chain::{Hash, Height, SignedBarrier};
+
+use crate::{Client, Endpoint};
+
+impl Client {
+    /// A height that no block was final above when this was called. Validators sign it together with a random challenge, so it is
+    /// no replay. `None` unless those of this client's nodes that answer hold a fifth of the stake.
+    pub async fn attested_height(&self) -> Option<Height> {
+        let challenge = Hash(rand::random());
+        let path = format!("/v1/barrier/{challenge}");
+        let question = |validator: &Endpoint| {
+            let (validator, path) = (validator.clone(), &path);
+            async move { self.timing.persist(|| validator.get::<SignedBarrier>(path)).await }
+        };
+        let wait = |barriers: &[&SignedBarrier]| {
+            let attested = self.chain().attested_height(&challenge, barriers.iter().copied());
+            attested.map(|_| Duration::ZERO).or((!barriers.is_empty()).then_some(self.timing.patience * 2))
+        };
+        let barriers = self.roster.survey(&self.timing, question, wait).await.ok()?;
+        self.chain().attested_height(&challenge, &barriers)
+    }
+}
