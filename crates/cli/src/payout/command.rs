@@ -49,8 +49,8 @@ pub(crate) struct Payout {
     /// Make every check, and neither send nor write anything
     #[arg(long)]
     dry_run: bool,
-    /// Whether lines count as paid by equal payments that were made in another way since the payout began [default: no, but a
-    /// payout that release 0.2.0 began stops at one]
+    /// Whether lines count as paid by equal payments that were made in another way since the payout began [default: a run
+    /// that goes on from a journal stops at one]
     #[arg(long, value_name = "ANSWER")]
     restored: Option<Restored>,
     // Off by default, for two payouts could count one transfer. Turn it on when `pay` asks, if no other shared a line with this
@@ -121,6 +121,7 @@ impl Payout {
             new_plan(&client, order).await?
         };
         self.check_options(&plan, names_payout)?;
+        let is_resumed = Journal::may_exist(&self.journal);
         let journal = match names_payout && !self.dry_run {
             true => Journal::open(&self.journal, plan, &rows),
             false => Journal::read(&self.journal, plan, rows.len()),
@@ -131,7 +132,9 @@ impl Payout {
             Some(Restored::Yes) if !plan.began_without_id() => plan.searched(client.chain()),
             _ => journal.searched(client.chain()),
         };
+        let is_left = |(row, state): (&Row, _)| row.reference.is_some() && !is_paid(state);
         let run = Run {
+            resumes_references: is_resumed && rows.iter().zip(journal.states()).any(is_left),
             bar: progress("Paying", rows.len() as u64),
             searched: searched.into(),
             journal: journal.into(),

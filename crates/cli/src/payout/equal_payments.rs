@@ -32,7 +32,7 @@ pub(super) struct Unreferenced {
 impl Run {
     /// Those rows, if the user of a payout with an id has asked for payments by hand to be counted.
     pub(super) fn unreferenced(&self) -> Option<Unreferenced> {
-        if self.plan.began_without_id() || !self.heeds_equal_payments() {
+        if self.plan.began_without_id() || self.restored != Some(Restored::Yes) {
             return None;
         }
         let mut places = HashMap::<_, Vec<_>>::new();
@@ -69,7 +69,8 @@ impl Run {
 
     /// Whether a payment that was made in another way may stand for a row. Only whole blocks show those.
     pub(super) fn heeds_equal_payments(&self) -> bool {
-        self.restored.map_or(self.plan.began_without_id(), |it| it == Restored::Yes)
+        let by_default = self.plan.began_without_id() || self.resumes_references;
+        self.restored.map_or(by_default, |it| it == Restored::Yes)
     }
 
     /// Looks for such payments before a transfer that can still take effect is sent again.

@@ -67,6 +67,8 @@ struct Run {
     journal: RefCell<Journal>,
     /// The user's word on payments that were made in another way.
     restored: Option<Restored>,
+    /// Whether an earlier run has left rows with references to this one. Its user may have paid those by hand meanwhile.
+    resumes_references: bool,
     /// Their word that no other payout has made the very transfers that this one would.
     claims_unmarked: bool,
     /// Whether such a transfer has been counted.

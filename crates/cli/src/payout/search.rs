@@ -126,8 +126,12 @@ impl Run {
             } else {
                 continue;
             };
+            let spared = match self.heeds_equal_payments() {
+                true => " If no line was paid in another way, `--restored no` needs fewer blocks.",
+                false => "",
+            };
             bail!(
-                "cannot search block {height} for lines that this journal has no record of: {error}\n{advice}"
+                "cannot search block {height} for lines that this journal has no record of: {error}\n{advice}{spared}"
             );
         }
     }

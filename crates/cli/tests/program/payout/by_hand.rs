@@ -1,8 +1,10 @@
 //! A line that was paid in another way is counted under `--restored yes`, and no option is ignored.
 
+use tidewater_chain::Transfer;
 use tidewater_chain::testing::account_key;
 
-use super::{AMOUNT, Rent};
+use super::{AMOUNT, Rent, WINDOW};
+use crate::common::eventually;
 
 impl Rent {
     fn pay_by_hand(&self, reference: &str) {
@@ -23,6 +25,19 @@ fn a_payout_with_an_id_counts_a_line_that_was_paid_by_hand() {
         rent.pay(&format!("{journal} --restored yes"), 0, "did not sign");
         assert_eq!(rent.paid(), 1);
     }
+}
+
+#[test]
+fn a_resumed_payout_stops_at_a_line_that_was_paid_by_hand() {
+    let rent = Rent::with_reference();
+    let last = serde_json::from_str::<Transfer>(&rent.sign()).unwrap().payment.expires;
+    // Its expiry then differs from the payout's, whose very transfer would be another payout's.
+    eventually("blocks are made", || rent.height() + WINDOW * 3 / 4 > last);
+    rent.pay_by_hand("rent");
+    rent.pay("j", 3, "paid in another way");
+    assert_eq!((&*rent.outcome(), rent.paid()), ("undecided", 1));
+    rent.pay("j --restored no", 0, "");
+    assert_eq!(rent.paid(), 2);
 }
 
 #[test]
