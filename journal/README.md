@@ -224,6 +224,8 @@ A page called *attacked* tells of an attempt to break a design, and is listed af
 - [The TypeScript client's statements, and its till's wait](typescript-connections.md): polling, to spare a browser's six connections
 - [Paying a file exactly once](bulk-payout.md): a journal of whole files, and proofs of expiry in bulk
 - [A payout's identity](payout-identity.md): why `pay` takes an id, how it marks its signatures, and what that costs
+- [Equal payments](equal-payments.md): a mark in every signature, and why an outside signer has none
+- [A proof of freshness](proof-of-freshness.md): signed barriers, or a transfer to oneself, before `pay` says `unpaid`
 - [The Python client](python.md): a binding, in a crate that is empty by default
 - [Watching many addresses, and finding one payment](watching.md): sets named by their hash, and dates that leap back
 - [Checking a receipt among 1,200](checking-receipts.md): what is remembered, JavaScript's square roots, and a till that is short of processor
@@ -604,10 +606,13 @@ The first 47 are numbered by their harm, worst first. Those that are still open 
 - [420. The archive fed a retired key's blocks to a validator that knew better](bugs/bug-420-archive-feeds-retired-keys.md)
 - [421. `restore` put forged blocks in the place of lost ones](bugs/bug-421-restore-takes-retired-keys.md)
 - [423. One small member passed a retired key's blocks to a validator that knew better](bugs/bug-423-a-member-passes-on-retired-keys.md)
+- [425. Two transfers both gave status 0, and one payment moved](bugs/bug-425-two-transfers-one-payment.md)
 - [426. One UUID in 500,000 came back as other text](bugs/bug-426-uuid-taken-for-text.md)
 - [427. Books kept from webhooks drifted](bugs/bug-427-webhooks-had-no-fee.md)
 - [428. `OPTIONS /health` passed on an unhealthy node](bugs/bug-428-health-by-options.md)
 - [429. A core dump had the secret keys](bugs/bug-429-keys-in-core-dumps.md)
+- [448. `pay` ignored `--restored yes`, and paid a line again](bugs/bug-448-restored-was-ignored.md)
 - [460. A fence that was logged again moved into the next epoch](bugs/bug-460-a-repeated-fence-crosses-a-boundary.md)
 - [461. A validator served a forged copy of `shares/`](bugs/bug-461-a-forged-copy-of-the-shares.md)
 - [462. Leavers that lie before their release can spoil a volume's index](bugs/bug-462-leavers-can-spoil-an-index.md)
+- [470. An id with an inflated height disowned its own receipts](bugs/bug-470-inflated-payout-id.md)

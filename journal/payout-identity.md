@@ -79,3 +79,7 @@ We did not read the clock when the block arrives: a node could then hold its nex
 
 In each later period a run could pay one of its two largest unpaid lines first, and sign the others only after that receipt. Two proofs of expiry would then rule out a whole period, at about a megabyte however full the chain is, and no slow link would be outrun.
 But it adds a wait for finality to each period, which in a short window leaves time for one line. One declined line would hold up all. And it is a second rule on which paying once depends, which journals of 0.2.0 do not keep.
+
+## Later
+
+An equal payment by hand [stops a resumed run again](bugs/bug-448-restored-was-ignored.md), and the search [covers the whole first period](bugs/bug-470-inflated-payout-id.md). [Every signer](equal-payments.md) now marks its signatures.

@@ -22,3 +22,6 @@
 | Give an id a last period | A payout could not be resumed after it |
 
 A run now prints the block and the date as of which `unpaid` is proven. That much is true whoever lies.
+
+**Fixed after all.** A model that drilled the chain as its operator, and wrote none of it, saw that the first two options need not be taken alone. `pay` now wants [a proof of freshness](../proof-of-freshness.md) as well as the date.
+The two tests `a_replayed_period_has_no_paid_line_called_unpaid_…` stop the program's clock at the replayed block's date. Release 0.3.0 says `unpaid` in both. They replace the expected failure, which only compared two dates.

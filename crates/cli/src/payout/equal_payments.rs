@@ -103,8 +103,10 @@ impl Run {
     pub(super) fn is_paid_by(&self, place: usize, mark: Mark, receipt: &Receipt) -> Result<bool> {
         let (state, begun) = (self.journal.borrow().states()[place], self.journal.borrow().begun());
         let expires = receipt.transfer.payment.expires;
-        let is_open =
-            lacks_receipt(&state) && ![State::Signed(expires), State::Expired(expires)].contains(&state);
+        // Two payouts of 0.2.0 that have signed the very same transfer each know it by its mark, and need no question.
+        let is_shared = self.plan.began_without_id()
+            && self.restored.is_none()
+            && [State::Signed(expires), State::Expired(expires)].contains(&state);
         let advice = match mark {
             Mark::Own => return Ok(true),
             _ if receipt.block.header.height <= begun => return Ok(false),
@@ -115,7 +117,7 @@ impl Run {
                  began with it. Add `--claim-unmarked` to count such lines as paid. If another payout has counted one \
                  too, then pay that line in a new payout."
             }
-            Mark::Other if is_open && self.heeds_equal_payments() || self.restored == Some(Restored::Yes) => {
+            Mark::Other if !is_shared && self.heeds_equal_payments() => {
                 "If lines of this payout were paid in another way, add `--restored yes` to count them as paid. If \
                  they are to be paid once more, add `--restored no`."
             }

@@ -1,10 +1,8 @@
 //! A line that was paid in another way is counted under `--restored yes`, and no option is ignored.
 
-use tidewater_chain::Transfer;
 use tidewater_chain::testing::account_key;
 
-use super::{AMOUNT, Rent, WINDOW};
-use crate::common::eventually;
+use super::{AMOUNT, Rent};
 
 impl Rent {
     fn pay_by_hand(&self, reference: &str) {
@@ -30,9 +28,7 @@ fn a_payout_with_an_id_counts_a_line_that_was_paid_by_hand() {
 #[test]
 fn a_resumed_payout_stops_at_a_line_that_was_paid_by_hand() {
     let rent = Rent::with_reference();
-    let last = serde_json::from_str::<Transfer>(&rent.sign()).unwrap().payment.expires;
-    // Its expiry then differs from the payout's, whose very transfer would be another payout's.
-    eventually("blocks are made", || rent.height() + WINDOW * 3 / 4 > last);
+    rent.sign();
     rent.pay_by_hand("rent");
     rent.pay("j", 3, "paid in another way");
     assert_eq!((&*rent.outcome(), rent.paid()), ("undecided", 1));

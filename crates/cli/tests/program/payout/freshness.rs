@@ -21,6 +21,19 @@ int clock_gettime(clockid_t clock, struct timespec *now) {
 "#;
 
 impl Rent {
+    /// Runs it while the clock reads `unix_ms`, and gives its exit status and what it said.
+    fn pay_with_clock(&self, api: &str, unix_ms: u64) -> (Option<i32>, String) {
+        let folder = &self.chain.folder;
+        folder.write("clock.c", STOPPED_CLOCK);
+        let mut compiler = Command::new("cc");
+        compiler.args(["-shared", "-fPIC", "-o", "clock.so", "clock.c"]).current_dir(folder.path(""));
+        assert!(compiler.status().unwrap().success());
+        let mut run = folder.command(&self.command("j", api));
+        run.env("LD_PRELOAD", folder.path("clock.so")).env("STOPPED_MS", unix_ms.to_string());
+        let output = run.output().unwrap();
+        (output.status.code(), String::from_utf8(output.stderr).unwrap())
+    }
+
     /// A proxy that signs no barrier, as a follower.
     fn unsigned(&self, before: &str) -> String {
         proxy(before, |request| problem(404, "not_found").filter(|_| request.contains("/v1/barrier/")))
@@ -31,7 +44,6 @@ impl Rent {
 /// period's end as the present.
 fn replay_to_a_clock_that_has_gone_back(left: u64) {
     let rent = Rent::with(32, "--least-balance 1");
-    let folder = &rent.chain.folder;
     rent.leave(AMOUNT + left);
     let end = serde_json::from_str::<Transfer>(&rent.sign()).unwrap().payment.expires;
     rent.outlast_transfers();
@@ -42,18 +54,12 @@ fn replay_to_a_clock_that_has_gone_back(left: u64) {
     let block: serde_json::Value =
         serde_json::from_str(&get(&rent.api, &format!("/v1/blocks/{end}"))).unwrap();
     let dates = ["unix_ms", "leader_ms"].map(|it| block["proof"]["header"]["time"][it].as_u64().unwrap());
-    folder.write("clock.c", STOPPED_CLOCK);
-    let mut compiler = Command::new("cc");
-    compiler.args(["-shared", "-fPIC", "-o", "clock.so", "clock.c"]).current_dir(folder.path(""));
-    assert!(compiler.status().unwrap().success());
     // It lets no new transfer through.
     let liar = proxy(&rent.false_height_proxy(move |_| end), |request| {
         problem(422, "expired").filter(|_| request.starts_with("POST"))
     });
-    let mut run = folder.command(&rent.command("j", &liar));
-    run.env("LD_PRELOAD", folder.path("clock.so")).env("STOPPED_MS", dates[0].min(dates[1]).to_string());
-    let output = run.output().unwrap();
-    let (ended, said) = ((output.status.code(), rent.outcome()), String::from_utf8_lossy(&output.stderr));
+    let (status, said) = rent.pay_with_clock(&liar, dates[0].min(dates[1]));
+    let ended = (status, rent.outcome());
     assert!(said.contains(&format!("holds {left}")), "the run should have believed the old height: {said}");
     assert!(matches!((ended.0, &*ended.1), (Some(0), "paid") | (Some(3), "undecided")), "{ended:?}: {said}");
     assert_eq!(rent.paid(), 1);
@@ -83,4 +89,18 @@ fn where_no_barrier_is_signed_a_line_ends_unpaid_once_the_sender_can_pay_itself(
     rent.pay_at(&follower, "j", 3, "a fifth of the stake");
     assert_eq!(rent.outcome(), "undecided");
     rent.pay("j", 3, "0 undecided and 1 unpaid");
+}
+
+/// A fifth of a retired committee can sign a barrier, but cannot date a block.
+#[test]
+fn a_signed_barrier_does_not_make_up_for_a_block_with_an_old_date() {
+    let rent = Rent::with(32, "");
+    rent.command("j", &rent.api);
+    rent.leave(0);
+    let (status, said) = rent.pay_with_clock(&rent.api, tidewater_node::wall_clock_ms() + 86_400_000);
+    assert_eq!(
+        (status, &*rent.outcome(), said.contains("check the clock")),
+        (Some(3), "undecided", true),
+        "{said}"
+    );
 }

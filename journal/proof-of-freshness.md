@@ -1,0 +1,20 @@
+# A proof of freshness
+
+`pay` says `unpaid` only while the chain is just past a period's end. Lying nodes can replay that moment, and a clock that has gone back agrees with its dates ([bug 233](bugs/bug-233-unpaid-on-a-liars-word.md)). Only an answer to the client's own random number tells a replay from the present.
+
+| option | why, or why not |
+|---|---|
+| The node pays itself 1, with the number as its reference | A drill took 0.4 s and 1.6 kB. But every node needs a funded key on a public port. Strangers then spend its money, at a fee a block even with numbers batched, and no running chain has such keys. Not built |
+| The sender pays itself 1 | No new route, any node will do, and whoever asks pays. But an empty account cannot, which is a usual reason for `unpaid`, and nor can the issuer |
+| Validators sign a read barrier with the number | Free, and one Ed25519 signature costs a validator less than checking a forged transfer, behind a barrier that is already paced. But the client must reach a fifth of the stake: one validator of the devnet's four, and 240 of 1,200 |
+| A node gathers those signatures from its peers | It would reach everyone, but adds a message between validators, and any stranger could make all of them sign. Not built |
+| A root of numbers in each header | Free for all, but a change to what is valid, which protocols 1 and 2 would lack. Not built |
+| **Signed barriers if they suffice, and else the sender's transfer** | Small chains need no money, and on large ones the user has a remedy: put the least balance and a fee in the account |
+
+A fifth of the stake includes an honest validator, whose barrier covers every block that was final before the challenge. So the lowest height that a fifth has signed at or below is an upper bound, and a liar's high height holds nothing up. A receipt bounds it by the block before its own.
+
+The run tries the barriers once before it waits, so that the margin after the period's end has room for one question only. The answer's height, plus the slots since the question by the monotonic clock, must be inside that margin. That replaced the unsigned barrier and the survey of heights there.
+
+**The date is still checked.** Without it, a fifth of a retired committee's keys could answer for an old epoch, where a false date takes 60%. So a wrong clock still leaves lines `undecided`. To waive the date for a receipt, or for 60% of the stake, would be sound, and is one more rule for a rare case.
+
+**Cost.** Where the barriers fall short, a run that ends with unpaid lines spends up to three fees, and says so first. Liars can make it spend those. With an empty sender, or the issuer, such a run ends `undecided` where it said `unpaid`, and so it does at nodes of 0.3.0.
