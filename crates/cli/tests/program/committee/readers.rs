@@ -60,8 +60,7 @@ fn payouts_a_watch_and_followers_go_through_a_change_of_stakes_and_of_the_fee() 
         [chain.follow(3, ""), chain.follow(4, &format!("--from-snapshot --trusted-hash {hash}"))];
     let statement = folder.ok(&format!("statement {} --csv {api}", folder.ok("address shop.key")));
     let fee_of = |row: &str| {
-        let [height, fee] =
-            [row.split(',').next(), row.rsplit(',').next()].map(|it| it.unwrap().parse::<u64>().unwrap());
+        let [height, fee] = [0, 10].map(|at| row.split(',').nth(at).unwrap().parse::<u64>().unwrap());
         assert_eq!(fee, if height > boundary { 2 } else { 0 }, "{row}");
         fee
     };
