@@ -4,10 +4,10 @@ use std::path::PathBuf;
 use std::sync::Arc;
 
 use pyo3::prelude::*;
-use tidewater_chain::{self as chain, AccountKey, BalanceProof, Genesis, Hash, Height, Signature};
+use tidewater_chain::{self as chain, AccountKey, AsOf, BalanceProof, Genesis, Hash, Height, Signature};
 use tidewater_client::{CachingVerifier, Epochs, message_to_sign};
 
-use crate::errors::{invalid, not_proven};
+use crate::errors::{invalid, not_proven, of_proof};
 use crate::values::{self, Payment, Receipt, Transfer, without_mark};
 
 /// A chain, from the text of its genesis file. That takes about a millisecond a validator to check, unless `trusted_id` is the
@@ -70,13 +70,12 @@ impl Chain {
 
     /// Checks the JSON of a receipt. It is for the caller to see that its payment is the one that it awaits.
     ///
-    /// Its height must be at least `not_before`. Keys that were retired by then can forge no such receipt.
+    /// Its height must be at least `not_before`. One that a retired committee has signed raises `Untied`, until it is renewed.
     #[pyo3(signature = (receipt, *, not_before = 0))]
     fn verify(&self, py: Python<'_>, receipt: &str, not_before: Height) -> PyResult<Receipt> {
         self.check_trusted()?;
-        let receipt: chain::Receipt = serde_json::from_str(without_mark(receipt))
-            .map_err(|error| not_proven(format!("this is not a receipt: {error}")))?;
-        py.detach(|| receipt.verify(&self.verifier)).map_err(not_proven)?;
+        let receipt = parse_receipt(receipt)?;
+        py.detach(|| receipt.verify(&AsOf::latest(&self.verifier))).map_err(of_proof)?;
         if receipt.block.header.height < not_before {
             return Err(not_proven(format!("the receipt is of a height before {not_before}")));
         }
@@ -90,7 +89,7 @@ impl Chain {
         let proof: BalanceProof = serde_json::from_str(without_mark(proof))
             .map_err(|error| not_proven(format!("this is not a balance proof: {error}")))?;
         Ok((
-            py.detach(|| proof.verify(&address, &self.verifier)).map_err(not_proven)?,
+            py.detach(|| proof.verify(&address, &AsOf::latest(&self.verifier))).map_err(of_proof)?,
             proof.snapshot.height(),
         ))
     }
@@ -125,6 +124,11 @@ impl Chain {
         let signature = signature.try_into().map_err(|_| invalid("an Ed25519 signature has 64 bytes"))?;
         tidewater_client::attach(&self.chain, payment.0, Signature(signature)).map(Transfer).map_err(invalid)
     }
+}
+
+pub(crate) fn parse_receipt(json: &str) -> PyResult<chain::Receipt> {
+    serde_json::from_str(without_mark(json))
+        .map_err(|error| not_proven(format!("this is not a receipt: {error}")))
 }
 
 impl Chain {

@@ -10,8 +10,8 @@ use tokio::sync::Mutex;
 
 use crate::batch::Batch;
 use crate::calls::Call;
-use crate::chain::{Chain, SecretKey};
-use crate::errors::{exception, invalid};
+use crate::chain::{Chain, SecretKey, parse_receipt};
+use crate::errors::{exception, invalid, of_renewal};
 use crate::values::{self, Payment, Receipt, Transfer};
 
 fn failed(error: Error) -> PyErr {
@@ -94,6 +94,14 @@ impl Connection {
         Ok(Call::new(async move {
             let found = client.receipt(&id, expires).await.map_err(failed)?;
             Ok(found.map(|verified| Receipt { verified, chain_id: client.chain().id() }))
+        }))
+    }
+
+    fn renew(&self, receipt: &str) -> PyResult<Call> {
+        let (client, receipt) = (self.0.clone(), parse_receipt(receipt)?);
+        Ok(Call::new(async move {
+            let verified = client.renew(&receipt).await.map_err(of_renewal)?;
+            Ok(Receipt { verified, chain_id: client.chain().id() })
         }))
     }
 

@@ -18,6 +18,7 @@ from tidewater import (
     Order,
     Payment,
     Transfer,
+    Untied,
     address_of,
 )
 
@@ -117,8 +118,8 @@ class Vectors(unittest.TestCase):
         chain = Chain(GENESIS, trusted_id=self.chain.id)
         chain.read_epochs(chain.epochs_file() + bytes.fromhex(VECTORS["epochs"][1]["proof_bytes"]))
         true, forged = (json.dumps(case["input"]) for case in VECTORS["epoch_receipts"])
-        chain.verify(true)
-        self.assertRaises(NotProven, chain.verify, forged)
+        self.assertRaisesRegex(Untied, "Client.renew", chain.verify, true)
+        self.assertRaisesRegex(NotProven, "no block that the chain can have", chain.verify, forged)
         self.assertRaises(NotProven, chain.read_epochs, bytes.fromhex(VECTORS["rival_epochs_file"]))
         self.assertRaisesRegex(NotProven, "both proven", chain.verify, true)
 

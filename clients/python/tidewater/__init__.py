@@ -2,7 +2,7 @@
 
 from ._native import Chain, Payment, Receipt, Transfer
 from .client import Balance, Client, Order, ProvenBalance
-from .errors import Duplicate, Error, Expired, Invalid, NotProven, Unanswered, Undecided
+from .errors import Duplicate, Error, Expired, Invalid, NotProven, Unanswered, Undecided, Untied
 from .keys import Key, Signer, address_of
 from .watch import Page, Watch
 
@@ -25,6 +25,7 @@ __all__ = [
     "Transfer",
     "Unanswered",
     "Undecided",
+    "Untied",
     "Watch",
     "address_of",
 ]

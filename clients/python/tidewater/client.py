@@ -114,6 +114,13 @@ class Client:
         """Looks a transfer up. An old one is found only with its `expires`. `None` proves nothing."""
         return await calls.start(self._connection.receipt(transfer_id, expires))
 
+    async def renew(self, receipt: str) -> Receipt:
+        """Takes the JSON of a receipt for which `Chain.verify` raises `Untied`, and gives one that passes.
+
+        It raises `NotProven` with the code "forged" if the chain has no such receipt, and `Untied` until a boundary has passed.
+        """
+        return await calls.start(self._connection.renew(receipt))
+
     async def height(self) -> int:
         """A height that the chain is proven to have reached."""
         return await calls.start(self._connection.height())

@@ -19,6 +19,10 @@ class NotProven(Error):
     """A receipt or another proof fails its check. Do not rely on it."""
 
 
+class Untied(NotProven):
+    """The committee that signed it has retired, so it may be true or forged. `Client.renew` tells which."""
+
+
 class Unanswered(Error):
     """No node gave an answer that can be used. Ask again."""
 

@@ -9,8 +9,8 @@ use zerocopy::IntoBytes;
 
 use crate::keys::{VOTE_SUITE, parse_point};
 use crate::{
-    Aggregate, BlockId, Chain, Committee, Domain, Hash, Payment, Seal, Signature, SignedSlice, SignedVote,
-    SliceHeader, Slot, Transfer, ValidatorId, ValidatorKeys, Vote, VoteSignature,
+    Aggregate, BlockId, Chain, Committee, Domain, Epoch, Hash, Payment, ProofError, Seal, Signature,
+    SignedSlice, SignedVote, SliceHeader, Slot, Transfer, ValidatorId, ValidatorKeys, Vote, VoteSignature,
 };
 
 /// A value whose signatures have been checked.
@@ -41,6 +41,26 @@ impl<T> std::ops::Deref for Verified<T> {
 pub trait Verifier: Send + Sync {
     /// The chain whose keys are used.
     fn chain(&self) -> &Chain;
+
+    /// The epoch by which it is judged who has retired.
+    fn present(&self) -> &Epoch {
+        self.chain().begun()
+    }
+
+    /// Whether hashes are known to tie `block` to the present, so that it does not matter who has certified it.
+    fn has_tied(&self, _block: &BlockId) -> bool {
+        false
+    }
+
+    /// The rule that every block and snapshot must pass, if all that speaks for it are signatures made for `slot`.
+    fn check_not_retired(&self, slot: Slot) -> Result<(), ProofError> {
+        let chain = self.chain();
+        if chain.is_retired_by(chain.epoch_at(slot), self.present()) {
+            Err(ProofError::Untied)
+        } else {
+            Ok(())
+        }
+    }
 
     /// The sum of `signatures`, or `None` if there are none or one is malformed.
     fn sum(&self, signatures: &[VoteSignature]) -> Option<VoteSignature>;

@@ -206,7 +206,7 @@ impl EndProof {
     /// Checks the proof, and returns the id of the boundary block. A retired committee's certificates do not pass.
     pub fn verify(&self, verifier: &dyn Verifier) -> Result<BlockId, ProofError> {
         let block = self.verify_signed(verifier)?;
-        verifier.chain().check_not_retired(self.boundary.slot).map(|()| block)
+        verifier.check_not_retired(self.boundary.slot).map(|()| block)
     }
 
     /// The same, but retired keys pass too.

@@ -50,8 +50,19 @@ impl Chain {
     ///
     /// A `trusted` hash is some [`crate::Epoch::hash`], which the file must reach. It vouches for that change and all before it,
     /// so their signatures are not checked, and keys that had been retired by then can forge no other.
+    ///
+    /// A file cannot say that its last change has yet to take effect, so that counts as [begun](Self::on_begun).
     pub fn read_epochs(&self, file: &[u8], trusted: Option<Hash>) -> Result<(), EpochsFileError> {
         let proofs = self.parse_epochs(file)?;
+        let last = proofs.len() as EpochNumber;
+        self.add_changes(proofs, trusted).map(|()| self.on_begun(last))
+    }
+
+    fn add_changes(
+        &self,
+        proofs: Vec<EpochChangeProof>,
+        trusted: Option<Hash>,
+    ) -> Result<(), EpochsFileError> {
         let hashes = std::iter::once(self.id()).chain(proofs.iter().map(|it| it.change.hash(&self.id())));
         let vouched_for = match trusted {
             Some(hash) => {
@@ -81,11 +92,12 @@ impl Chain {
     }
 
     /// Like [`Self::read_epochs`], for a file that this reader wrote. Only the last change's signatures are checked, which finds
-    /// damage to any. Returns the file's last epoch.
+    /// damage to any. Returns the file's last epoch, which does not count as begun.
     pub fn reread_epochs(&self, file: &[u8]) -> Result<&Epoch, EpochsFileError> {
         let proofs = self.parse_epochs(file)?;
-        self.read_epochs(file, proofs.last().map(|last| last.change.approved.proposal.previous))?;
-        Ok(self.epoch(proofs.len() as u64).expect("it has just been read"))
+        let (last, trusted) = (proofs.len(), proofs.last().map(|it| it.change.approved.proposal.previous));
+        self.add_changes(proofs, trusted)?;
+        Ok(self.epoch(last as u64).expect("it has just been read"))
     }
 
     /// The proofs in an epochs file of this chain, unchecked.

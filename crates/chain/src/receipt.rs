@@ -79,7 +79,10 @@ impl FinalityProof {
             return self.check_headers(chain);
         }
         let block = self.verify_signed(verifier)?;
-        chain.check_not_retired(certified.slot).map(|()| block)
+        match verifier.check_not_retired(certified.slot) {
+            Err(error) if !verifier.has_tied(&certified.id(&chain.id())) => Err(error),
+            _ => Ok(block),
+        }
     }
 
     /// Checks only that a committee's keys have certified the block, which retired keys can do too. That is enough where

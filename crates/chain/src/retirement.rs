@@ -6,7 +6,7 @@ use std::sync::atomic::{AtomicU32, Ordering::Relaxed};
 use std::sync::{Mutex, PoisonError};
 use std::time::Duration;
 
-use crate::{Chain, Committee, Epoch, EpochNumber, Hash, ProofError, Slot, quorum};
+use crate::{Chain, Committee, Epoch, EpochNumber, Hash, quorum};
 
 /// What a [`Chain`] knows of who has retired.
 #[derive(Debug, Default)]
@@ -84,10 +84,5 @@ impl Chain {
         }
         let mut verdicts = self.retirement.verdicts.lock().unwrap_or_else(PoisonError::into_inner);
         *verdicts.entry(ids).or_insert_with(|| epoch.committee.is_retired_by(&present.committee))
-    }
-
-    /// The rule that every block and snapshot must pass, if all that speaks for it are signatures made for `slot`.
-    pub fn check_not_retired(&self, slot: Slot) -> Result<(), ProofError> {
-        if self.is_retired(self.epoch_at(slot)) { Err(ProofError::Untied) } else { Ok(()) }
     }
 }

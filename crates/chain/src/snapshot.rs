@@ -45,7 +45,7 @@ impl SnapshotCertificate {
     /// Checks the signers' stake and their signature, and that they have not retired.
     pub fn verify(&self, verifier: &dyn Verifier) -> Result<(), ProofError> {
         self.verify_signed(verifier)?;
-        verifier.chain().check_not_retired(self.manifest.header.slot)
+        verifier.check_not_retired(self.manifest.header.slot)
     }
 
     /// The same, but retired keys pass too.

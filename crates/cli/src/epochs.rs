@@ -63,7 +63,7 @@ impl FetchEpochs {
 }
 
 /// Extends the file at `path`, which another run may have done meanwhile. `source` is the file of `--epochs`.
-fn save(epochs: &Epochs, path: &Path, source: &Path) -> Result<()> {
+pub(crate) fn save(epochs: &Epochs, path: &Path, source: &Path) -> Result<()> {
     let cannot_write = || format!("cannot write {}; name another with --out", path.display());
     let lock = path.with_added_extension("lock");
     // It may be another user's.

@@ -4,7 +4,7 @@ use std::process::ExitCode;
 
 use tidewater_api::{Code, Problem};
 use tidewater_chain::{Height, ProofError};
-use tidewater_client::Error;
+use tidewater_client::{Error, RenewError};
 
 /// How a payment ended without a receipt. A `reason` is why a node declined the transfer, which has no proof.
 #[derive(Debug, thiserror::Error)]
@@ -23,6 +23,11 @@ pub(crate) enum Failure {
     #[error("{0}")]
     Usage(String),
 }
+
+/// The file of this name can never be renewed.
+#[derive(Debug, thiserror::Error)]
+#[error("{0} is NOT valid; do not rely on it")]
+pub(crate) struct Forged(pub(crate) String);
 
 impl Failure {
     /// Every error passes through this once a transfer may have left, in this run or an earlier one. An expiry stays one.
@@ -49,8 +54,14 @@ pub(crate) fn exit_status(error: &anyhow::Error) -> ExitCode {
         Some(Failure::Usage(_)) => ExitCode::from(2),
         Some(Failure::Unfinished { .. } | Failure::Duplicate(_)) => ExitCode::from(3),
         _ if error.is::<tidewater_node::SecondCopy>() => ExitCode::from(4),
+        _ if is_untied(error) => ExitCode::from(5),
         _ => ExitCode::FAILURE,
     }
+}
+
+fn is_untied(error: &anyhow::Error) -> bool {
+    error.downcast_ref() == Some(&ProofError::Untied)
+        || matches!(error.downcast_ref(), Some(RenewError::NotYet(_)))
 }
 
 /// These names never change.
@@ -61,6 +72,8 @@ pub(crate) fn code_and_reason(error: &anyhow::Error) -> (&'static str, Option<Co
         (Some(Failure::Duplicate(_)), _) => ("duplicate", None),
         (None, Some(Error::Unanswered(_))) => ("unanswered", None),
         _ if error.downcast_ref() == Some(&ProofError::UnknownEpoch) => ("unknown_epoch", None),
+        _ if is_untied(error) => ("untied", None),
+        _ if error.is::<Forged>() => ("forged", None),
         _ => ("failed", None),
     }
 }

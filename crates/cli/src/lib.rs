@@ -21,6 +21,7 @@ mod output;
 mod payout;
 mod proposal;
 mod query;
+mod renew;
 mod restore;
 mod sign;
 mod signals;
@@ -61,7 +62,8 @@ Change its committee:
 
 Exit status: 0 done; 1 failed, invalid or unhealthy; 2 bad arguments; 3 a transfer may have taken effect, or may
 yet, so do not pay again. Once a transfer has left, 1 means only that it is proven to have expired.
-4 the validator's key is already running elsewhere, so do not start it again.";
+4 the validator's key is already running elsewhere, so do not start it again. 5 a proof is of a retired committee,
+and is neither valid nor invalid until `tidewater renew` has tied it to a later one.";
 
 static VERSION: LazyLock<String> =
     LazyLock::new(|| format!("{} (signatures: {})", env!("CARGO_PKG_VERSION"), tidewater_ed25519::backend()));
@@ -92,6 +94,7 @@ enum Command {
     Watch(watch::Watch),
     Receipt(query::FetchReceipt),
     Verify(verify::Verify),
+    Renew(renew::Renew),
     Epochs(epochs::FetchEpochs),
     Keygen(keys::Keygen),
     Address(keys::ShowAddress),
@@ -148,6 +151,7 @@ impl Command {
             Self::Watch(command) => block_on(command.run(out)),
             Self::Receipt(command) => block_on(command.run(out)).map_err(Failure::unfinished),
             Self::Verify(command) => command.run(out),
+            Self::Renew(command) => block_on(command.run(out)),
             Self::Epochs(command) => block_on(command.run(out)),
             Self::Keygen(command) => command.run(out),
             Self::Address(command) => command.run(out),

@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use parking_lot::Mutex;
 use tidewater_api::{Account, Code, MoneyStatus};
-use tidewater_chain::{Address, BalanceProof, Height, ProofError};
+use tidewater_chain::{Address, BalanceProof, Height, Verifier};
 use tokio::time::{Instant, sleep};
 
 use crate::{Client, Endpoint, Error, Fault};
@@ -157,13 +157,20 @@ impl Client {
             let recent = answers.iter().filter(|it| it.1.snapshot.height() >= since).count();
             self.wait_for_more(answers.len(), recent, grace)
         };
-        let answers = self.roster.survey(&self.timing, question, wait).await.map_err(Error::Unanswered)?;
+        let mut answers =
+            self.roster.survey(&self.timing, question, wait).await.map_err(Error::Unanswered)?;
         self.check_no_rival()?;
         // A slow validator may have shown that a quick one's signers had retired.
-        let is_inside =
-            |it: &(u64, BalanceProof)| self.chain().check_place(&it.1.snapshot.manifest.header).is_ok();
-        let latest = answers.into_iter().filter(is_inside).max_by_key(|it| it.1.snapshot.height());
-        latest.ok_or_else(|| self.fail_all(&ProofError::WrongEpoch.into()))
+        answers.sort_by_key(|it| it.1.snapshot.height());
+        let mut fault = Fault::Absent;
+        while let Some(latest) = answers.pop() {
+            let header = &latest.1.snapshot.manifest.header;
+            match self.chain().check_place(header).and(self.verifier.check_not_retired(header.slot)) {
+                Ok(()) => return Ok(latest),
+                Err(error) => fault = error.into(),
+            }
+        }
+        Err(self.fail_all(&fault))
     }
 
     /// How much longer a survey lasts, once so many have `answered`, and so many of their answers are `recent`.

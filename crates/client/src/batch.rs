@@ -123,14 +123,14 @@ impl Client {
         progress.lock().answering.extend(place);
         let mut heartbeats = Heartbeats::new(validator, self.timing.patience);
         let (mut receipts, mut codes) = (Receipts::new(self.verifier.clone()), HashMap::new());
-        let (client, mut is_surveyed) = (self.for_stream(), false);
+        let mut is_surveyed = false;
         while let Some(event) = events.next().await? {
             match event {
                 StreamEvent::Block { mut proof } => {
                     if !std::mem::replace(&mut is_surveyed, true) {
                         self.refresh_epochs_in_time().await;
                     }
-                    client.complete(validator, std::sync::Arc::make_mut(&mut proof)).await?;
+                    self.complete(validator, std::sync::Arc::make_mut(&mut proof)).await?;
                     receipts.add_block(proof.clone())?;
                     self.on_final(proof.header.height);
                 }

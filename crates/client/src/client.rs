@@ -8,7 +8,6 @@ use tidewater_chain::{
     Chain, Evidence, FinalityProof, Height, Receipt, Slot, SlotOutcome, TransferId, ValidatorId, Verifier,
 };
 
-use crate::cross_check::Outages;
 use crate::duplicates::Prepared;
 use crate::epoch_survey::Survey;
 use crate::failover::{Heard, Roster, optional, until};
@@ -35,7 +34,7 @@ impl Timing {
         Self { patience, request: patience * 8, submit: patience * 100 }
     }
 
-    /// How long slow nodes are given to contradict what retired keys may have signed: nine slots by default.
+    /// How long slow nodes are given to tell of a change that quick ones may hide: nine slots by default.
     pub fn objection_wait(&self) -> Duration {
         self.patience * 3
     }
@@ -54,8 +53,6 @@ pub struct Client {
     pub(crate) epochs: Arc<Epochs>,
     /// The last time that all validators were asked for their epochs.
     pub(crate) survey: Arc<parking_lot::Mutex<Option<Survey>>>,
-    /// Only a stream's client has them.
-    pub(crate) outages: Option<Outages>,
     pub(crate) roster: Arc<Roster>,
     /// The highest block that is proven final.
     pub(crate) floor: Arc<Floor>,
@@ -75,13 +72,12 @@ impl Client {
         let chain = epochs.chain().clone();
         let timing = Timing::of(&chain);
         Self {
+            verifier: Arc::new(CachingVerifier::following(epochs.clone())),
             epochs,
-            verifier: Arc::new(CachingVerifier::new(chain.clone())),
             roster: Arc::new(Roster::new(chain.clone(), validators)),
             floor: Floor::new(chain).into(),
             survey: Arc::default(),
             prepared: Arc::default(),
-            outages: None,
             timing,
             at_till: false,
         }
@@ -107,6 +103,11 @@ impl Client {
     /// The chain.
     pub fn chain(&self) -> &Chain {
         self.verifier.chain()
+    }
+
+    /// What it checks proofs with. That also passes a retired committee's blocks that it has lately tied to a later one.
+    pub fn verifier(&self) -> &Arc<CachingVerifier> {
+        &self.verifier
     }
 
     /// Comes after all were asked at once, for a slow one may have shown a rival of what a quick one had proven.
@@ -141,7 +142,7 @@ impl Client {
                 let wanted = self.barrier(validator).await?.max(self.floor.get());
                 answer = self.timing.persist_slowly(|| look_up(validator.clone().since(wanted))).await;
             }
-            self.check_receipt(validator, id, answer?, self.refresh_epochs()).await
+            self.check_receipt(validator, id, answer?, self.refresh_epochs_at(validator)).await
         };
         optional(self.roster.ask(&self.timing, question).await)
     }
@@ -178,7 +179,7 @@ impl Client {
 
     /// Every final block from height `from` on, each once and in order. The first block has height 1.
     pub fn blocks(&self, from: Height) -> Blocks {
-        Blocks::new(self.for_stream(), from)
+        Blocks::new(self.clone(), from)
     }
 
     /// The evidence that one validator has kept, each piece with the validator that it convicts.
@@ -208,19 +209,19 @@ impl Client {
         self.complete(validator, &mut receipt.block).await?;
         receipt.verify(&*self.verifier)?;
         self.on_final(receipt.block.header.height);
-        Ok(*receipt)
+        Ok(self.renew_if_short(validator, *receipt).await)
     }
 
     /// Gets all that it takes to check a `proof` from `validator`, one of this client's: its epochs, and if it has a gap, the whole
-    /// proof of that height. The caller must still see that it proves what was asked.
+    /// proof of that height. The caller must still see that it proves what was asked, with [`Self::verifier`].
     ///
-    /// It fails for a block of a replaced committee that the other validators contradict.
+    /// It fails for a block of a retired committee that `validator` cannot tie to a later one.
     pub async fn complete(&self, validator: &Endpoint, proof: &mut FinalityProof) -> Result<(), Fault> {
         self.epochs.cover(validator, proof).await?;
         if has_gap(proof) {
             self.fill_gap(validator, proof).await?;
         }
-        self.cross_check(validator, proof).await
+        self.roster.stretches.tie(validator, &self.verifier, proof).await
     }
 
     /// The others are asked too, again and again, so a liar can keep us reading headers only while no honest one answers.
@@ -229,7 +230,10 @@ impl Client {
         let own = roster.preferred();
         let question = async |validator: &Endpoint| {
             let abridged = Stretches::abridged(validator, height, false).await?.proof;
-            self.checker().whole_proof(validator, height, abridged).await
+            self.epochs.cover(validator, &abridged).await?;
+            let whole = self.roster.stretches.fill(validator, &*self.verifier, height, abridged).await?;
+            self.roster.stretches.tie(validator, &self.verifier, &whole).await?;
+            check_proof(&whole, height, &*self.verifier).map(|()| whole)
         };
         *proof = tokio::select! {
             biased;

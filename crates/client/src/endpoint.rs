@@ -146,6 +146,11 @@ impl Endpoint {
         self.get::<UnreadPage>(&format!("/v1/epochs?from={from}")).await?.read()
     }
 
+    /// The proof of the block at `height` by the root of history in a later change.
+    pub async fn history(&self, height: Height) -> Result<tidewater_chain::FinalityProof, Fault> {
+        self.get(&format!("/v1/history/{height}")).await
+    }
+
     /// An account's balance.
     pub async fn account(&self, address: &Address) -> Result<Account, Fault> {
         self.get(&format!("/v1/accounts/{address}")).await

@@ -8,17 +8,21 @@ use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 use parking_lot::Mutex;
 use tidewater_api::{Code, Status};
 use tidewater_chain::{
-    Chain, EpochChangeProof, EpochError, EpochNumber, EpochsFileError, FinalityProof, Hash, Height,
-    ProofError, Slot, epoch_of,
+    Chain, Epoch, EpochChangeProof, EpochError, EpochNumber, EpochsFileError, Finality, FinalityProof, Hash,
+    Height, ProofError, Slot, epoch_of,
 };
 use tokio::time::timeout;
 
+use crate::grace::Grace;
 use crate::location::Location;
 use crate::memory::{Memory, MemoryError};
-use crate::{Endpoint, Fault, Timing};
+use crate::{Endpoint, Fault, Stretches, Timing};
 
 /// The most that is held unchecked on the way to a trusted hash: a change a day for twenty years.
 const MAX_UNCHECKED_BYTES: usize = 16 << 20;
+
+/// A reader that has only one node's word allows so many slots for each block before a boundary, since some are skipped.
+const SLOTS_PER_BLOCK: Height = 2;
 
 /// Fetches a chain's epoch changes from nodes that it does not trust, and adds those that are proven to the chain.
 ///
@@ -30,6 +34,8 @@ pub struct Epochs {
     memory: Option<Memory>,
     /// The first height of the latest epoch that is known to have begun.
     begun_at: AtomicU64,
+    /// Its lock is held while a change is added.
+    grace: Mutex<Grace>,
     /// Each node is asked by one caller at a time, and none waits for another node.
     turns: Mutex<HashMap<Arc<Location>, Arc<tokio::sync::Mutex<()>>>>,
 }
@@ -37,8 +43,8 @@ pub struct Epochs {
 impl Epochs {
     /// Goes on from what `chain` knows.
     pub fn new(chain: Arc<Chain>) -> Self {
-        let (begun_at, turns) = Default::default();
-        Self { chain, trusted: None, memory: None, begun_at, turns }
+        let (begun_at, grace, turns) = Default::default();
+        Self { chain, trusted: None, memory: None, begun_at, grace, turns }
     }
 
     /// Takes only changes that lead to the epoch with this `hash`, which must have begun. Keys that were retired by then can
@@ -52,7 +58,7 @@ impl Epochs {
     /// It fails if an earlier reader has kept a rival there, unless [`Self::trusting`] has been given a hash that decides between them.
     pub fn remembered_in(self, file: PathBuf) -> Result<Self, MemoryError> {
         let memory = Memory(file);
-        self.begun_at.fetch_max(memory.recall(&self.chain)?, Relaxed);
+        self.on_final(memory.recall(&self.chain)?);
         // A hash that is yet to be reached decides between all changes before it.
         self.trusted_epoch().map(|trusted| memory.check_no_rival_after(&self.chain, trusted)).transpose()?;
         Ok(Self { memory: Some(memory), ..self })
@@ -101,9 +107,48 @@ impl Epochs {
         heights.fold(self.begun_at.load(Relaxed), Height::max)
     }
 
-    /// The block at `height` is proven final.
-    pub(crate) fn on_final(&self, height: Height) {
+    /// The epoch by which it is judged who has retired: the latest, unless that may be taken as yet to begin.
+    pub fn present(&self) -> &Epoch {
+        let grace = self.grace.lock();
+        let (latest, begun) = (self.chain.latest_epoch(), self.begun());
+        if latest.number > begun.number && grace.lasts(latest) { begun } else { latest }
+    }
+
+    /// The latest epoch, if it retires the committee before, and is not known to have begun.
+    pub fn coming_retirement(&self) -> Option<&Epoch> {
+        Some(self.chain.latest_epoch()).filter(|latest| self.chain.is_retired_by(self.begun(), latest))
+    }
+
+    /// Whether that has taken so long that its leavers are no longer believed.
+    pub(crate) fn is_overdue(&self) -> bool {
+        self.present().number > self.begun().number
+    }
+
+    /// No node has claimed more than `height`. If that `is_agreed`, the boundary is still so far off, however late it is.
+    pub(crate) fn on_heights(&self, height: Height, is_agreed: bool) {
+        let Some(coming) = self.coming_retirement() else { return };
+        let blocks = coming.first_height.saturating_sub(height).min(self.longest_grace());
+        match is_agreed {
+            true => self.grace.lock().grant(&self.chain, coming.number, blocks),
+            false => self.grace.lock().limit(&self.chain, blocks),
+        }
+    }
+
+    fn longest_grace(&self) -> Height {
+        SLOTS_PER_BLOCK * self.chain.boundary_height_after(1)
+    }
+
+    fn begun(&self) -> &Epoch {
+        self.chain.epoch_at_height(self.least_height())
+    }
+
+    /// The chain is proven to have come to `height`.
+    pub fn on_final(&self, height: Height) {
         let epoch = self.chain.epoch_at_height(height);
+        self.chain.on_begun(epoch.number);
+        if let Some(blocks) = self.chain.latest_epoch().first_height.checked_sub(height) {
+            self.grace.lock().limit(&self.chain, SLOTS_PER_BLOCK.saturating_mul(blocks));
+        }
         if self.begun_at.fetch_max(epoch.first_height, Relaxed) < epoch.first_height
             && let Some(memory) = &self.memory
         {
@@ -118,12 +163,20 @@ impl Epochs {
 
     /// Sees that the epochs of an unchecked `proof` from `node` are known.
     pub async fn cover(&self, node: &Endpoint, proof: &FinalityProof) -> Result<(), Fault> {
-        self.cover_slot(node, proof.descendants.last().unwrap_or(&proof.header).slot).await
+        let by_path = match &proof.finality {
+            Finality::History(path) => path.epoch.into(),
+            _ => 0,
+        };
+        self.cover_epoch(node, epoch_of(proof.certified().slot).max(by_path)).await
     }
 
     /// Sees that the epoch of `slot` is known. Even if the committee is the same, the parameters may not be.
     pub async fn cover_slot(&self, node: &Endpoint, slot: Slot) -> Result<(), Fault> {
-        let is_known = self.learn(node, epoch_of(slot)).await?;
+        self.cover_epoch(node, epoch_of(slot)).await
+    }
+
+    async fn cover_epoch(&self, node: &Endpoint, number: u64) -> Result<(), Fault> {
+        let is_known = self.learn(node, number).await?;
         is_known.then_some(()).ok_or(ProofError::UnknownEpoch.into())
     }
 
@@ -135,7 +188,8 @@ impl Epochs {
         self.fetch_unless(node, false, is_known).await.map(|()| is_known())
     }
 
-    /// Fetches what the `status` of `node` tells of: a later epoch, or another than the one that is known.
+    /// Fetches what the `status` of `node` tells of: a later epoch, another than the one that is known, or the proof that one
+    /// has begun.
     pub async fn on_status(&self, node: &Endpoint, status: &Status) -> Result<(), Fault> {
         let agrees = || {
             let ours = self.chain.epoch(status.epoch.into()).map(|epoch| epoch.hash);
@@ -144,7 +198,22 @@ impl Epochs {
         let latest = u64::from(status.epoch) + u64::from(status.boundary_height.is_some());
         self.learn(node, latest).await?.then_some(()).ok_or(Fault::CATCHING_UP)?;
         self.fetch_unless(node, true, agrees).await?;
-        agrees().then_some(()).ok_or(Fault::Wrong("its epoch is none of this chain's"))
+        agrees().then_some(()).ok_or(Fault::Wrong("its epoch is none of this chain's"))?;
+        if self.chain.epoch_at_height(status.height).number <= self.begun().number {
+            return Ok(());
+        }
+        match Box::pin(self.prove_height(node, status.height)).await {
+            Err(fault) if fault.code() == Some(Code::Busy) => Err(fault),
+            // All else that it has said is as good without.
+            _ => Ok(()),
+        }
+    }
+
+    async fn prove_height(&self, node: &Endpoint, height: Height) -> Result<(), Fault> {
+        let question = |node: Endpoint| async move { Stretches::abridged(&node, height, false).await };
+        let proof = Timing::of(&self.chain).persist(|| node.find(height, question)).await?.proof;
+        self.cover(node, &proof).await?;
+        Stretches::reached(&proof, height, &*self.chain).map(|header| self.on_final(header.height))
     }
 
     /// The epoch of the trusted hash, or else of the genesis. `None` until the chain has reached it.
@@ -219,7 +288,14 @@ impl Epochs {
         if chain.epoch(number.into()).is_some_and(|known| known.hash == proof.change.hash(&chain.id())) {
             return Ok(());
         }
-        match chain.extend(proof.clone()) {
+        let add = |epoch| {
+            // A node that names a change and hides its boundary could as well have hidden the change.
+            let mut grace = self.grace.lock();
+            chain
+                .add_epoch(epoch)
+                .map(|is_new| is_new.then(|| grace.grant(chain, number, self.longest_grace())))
+        };
+        match chain.check_change(proof.clone(), &**chain).and_then(add) {
             Ok(_) => Ok(()),
             Err(EpochError::Rival(_)) if self.trusted_epoch() >= Some(number) => Err(Fault::Untrusted),
             Err(EpochError::Rival(_)) => {

@@ -65,12 +65,12 @@ pub enum Fault {
     /// Some node has proven a change to this epoch that contradicts the known one. Nothing is believed from then on.
     #[error("cannot be believed, for {}", EpochError::Rival(*.0))]
     Rival(EpochNumber),
-    /// Its block is certified by a committee that has been replaced, and so is another at that height.
-    #[error("has a block that other nodes contradict: keys of a retired committee have leaked")]
-    Contradicted,
-    /// Its block is certified by a committee that has been replaced, and the nodes that could confirm it are busy.
-    #[error("has a block of an earlier committee, which the other nodes are too busy to confirm; try again")]
-    Unconfirmed,
+    /// Its answer is signed by a committee that has retired, or is overdue to, and it has no later block to tie that to.
+    #[error(
+        "has only the signatures of a committee that has retired, or is overdue to, and nothing that ties them to a later one; \
+         try again, or ask a node that has caught up"
+    )]
+    Untied,
     /// Its answer has no proof, and too few of the nodes give the same.
     #[error("answered, but more than half of the nodes must agree")]
     Outnumbered,
@@ -155,7 +155,11 @@ impl Fault {
 
 impl From<ProofError> for Fault {
     fn from(error: ProofError) -> Self {
-        if let ProofError::Rival(epoch) = error { Self::Rival(epoch) } else { Self::Forged(error) }
+        match error {
+            ProofError::Rival(epoch) => Self::Rival(epoch),
+            ProofError::Untied => Self::Untied,
+            _ => Self::Forged(error),
+        }
     }
 }
 

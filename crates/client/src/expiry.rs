@@ -96,8 +96,9 @@ impl Client {
                 if whole.block().id() != block {
                     return Err(ProofError::BrokenChain.into());
                 }
-                if let Some(index) = whole.block().body().ids().iter().position(|held| held == id) {
-                    return Ok(whole.receipt(index));
+                let index = whole.block().body().ids().iter().position(|held| held == id);
+                if let Some(receipt) = index.and_then(|index| whole.receipt(index)) {
+                    return Ok(Some(self.renew_if_short(validator, receipt).await));
                 }
             }
             (height, block) = (height - 1, excerpt.header.parent);

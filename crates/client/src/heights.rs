@@ -77,8 +77,9 @@ impl Client {
         if forged > 0 && tips.is_empty() {
             return Err(self.fail_all(&ProofError::WrongEpoch.into()));
         }
-        if self.at_till || self.roster.is_majority(tips.len()) {
-            self.on_surveyed();
+        if (self.at_till || self.roster.is_majority(tips.len())) && self.epochs.coming_retirement().is_none()
+        {
+            self.on_surveyed(self.floor.get());
         }
         self.roster.prefer_healthy(&health.lock());
         let age = |tip: &Tip| match tip.dated_age {

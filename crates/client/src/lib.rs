@@ -32,7 +32,8 @@
 //! [`Client::balance`], end of a statement or `None` from a node that is below it.
 //!
 //! When the committee changes, a client fetches the proofs of that by itself. [`Client::with_epochs`] also keeps them in a file, or
-//! starts from a trusted hash.
+//! starts from a trusted hash. It believes a retired committee's block only once hashes tie that to a later one, and
+//! [`Client::renew`] makes an old receipt pass offline again.
 //!
 //! [`Endpoint`] is the layer below: one validator, and no checks. It also opens the full-duplex stream for
 //! submitting in bulk, whose answers [`Receipts`] checks.
@@ -44,7 +45,6 @@ mod balances;
 mod batch;
 mod blocks;
 mod client;
-mod cross_check;
 mod dead_ends;
 mod duplicates;
 mod endpoint;
@@ -54,15 +54,18 @@ mod epochs_page;
 mod error;
 mod expiry;
 mod failover;
+mod grace;
 mod heights;
 mod location;
 mod memory;
+mod moment;
 mod open_batch;
 mod periods;
 mod pipeline;
 mod reader;
 mod receipts;
 mod reference;
+mod renewal;
 mod resolver;
 mod retries;
 mod signer;
@@ -70,6 +73,7 @@ mod statements;
 mod stream;
 mod stretches;
 mod submit;
+mod ties;
 mod transport;
 mod verifier;
 mod watch;
@@ -79,17 +83,18 @@ pub use backoff::backoff;
 pub use batch::{BATCH_TRANSFERS, BATCHES_IN_FLIGHT};
 pub use blocks::{Blocks, ProvenBlock, check_proof};
 pub use client::{Client, Timing};
-pub use cross_check::{CrossCheck, Outages};
 pub use dead_ends::Heartbeats;
 pub use endpoint::Endpoint;
 pub use epochs::Epochs;
 pub use error::{Error, Fault};
 pub use location::BadUrl;
 pub use memory::MemoryError;
+pub use moment::Moment;
 pub use open_batch::OpenBatch;
 pub use reader::{Frames, Lines, within};
 pub use receipts::Receipts;
 pub use reference::{BadReference, parse_reference, reference_text};
+pub use renewal::RenewError;
 pub use signer::{AccountSigner, SignerError, attach, message_to_sign};
 pub use statements::Statements;
 pub use stream::{StreamClosed, Submitter};

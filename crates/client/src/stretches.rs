@@ -11,13 +11,13 @@ use std::time::Duration;
 
 use parking_lot::Mutex;
 use tidewater_api::{Code, FinalBlock};
-use tidewater_chain::{FinalityProof, Header, Height, ProofError, Verifier};
+use tidewater_chain::{AsOf, FinalityProof, Header, Height, ProofError, Verifier};
 use tokio::time::{sleep, timeout};
 
 use crate::ancestry::Ancestry;
 use crate::backoff::RETRY_PAUSE;
 use crate::location::Location;
-use crate::{Endpoint, Fault, Frames, check_proof};
+use crate::{Endpoint, Fault, Frames, Timing, check_proof, within};
 
 /// So many descendants come with a block.
 const FEW: u32 = 16;
@@ -34,7 +34,8 @@ struct Stretch {
 
 #[derive(Debug, Default)]
 pub(crate) struct Walks {
-    pub(crate) ancestry: tokio::sync::Mutex<Ancestry>,
+    /// One page of ancestors is asked for at a time.
+    pub(crate) descent: tokio::sync::Mutex<()>,
     kept: tokio::sync::Mutex<Stretch>,
     /// How many pages of true headers have come.
     pub(crate) pages: AtomicU64,
@@ -44,7 +45,10 @@ pub(crate) struct Walks {
 ///
 /// It keeps the last stretch of each validator apart, so that a liar neither holds up nor spoils another's.
 #[derive(Debug, Default)]
-pub struct Stretches(Mutex<HashMap<Arc<Location>, Arc<Walks>>>);
+pub struct Stretches {
+    walks: Mutex<HashMap<Arc<Location>, Arc<Walks>>>,
+    pub(crate) ancestry: Ancestry,
+}
 
 impl Stretches {
     /// Gives `work` another `limit` for as long as pages come from `validator`, since no one limit is enough for every stretch.
@@ -80,9 +84,23 @@ impl Stretches {
         Ok(FinalBlock { proof: self.fill(validator, verifier, height, block.proof).await?, ..block })
     }
 
+    /// The unchecked proof of the block at `height`.
+    pub(crate) async fn whole_proof(
+        &self,
+        validator: &Endpoint,
+        verifier: &dyn Verifier,
+        height: Height,
+    ) -> Result<FinalityProof, Fault> {
+        let block = within(Timing::of(verifier.chain()).request, Self::abridged(validator, height, false));
+        self.fill(validator, verifier, height, block.await?.proof).await
+    }
+
     /// Checks by an abridged `proof` that the chain has come to `height`, and gives a final header that is at least so high.
     /// That needs no stretch, which would be as long as a liar likes, for it names the height.
+    ///
+    /// Nor does it need a tie, for keys retire only once the chain has passed all their heights. But their header may be forged.
     pub fn reached(proof: &FinalityProof, height: Height, verifier: &dyn Verifier) -> Result<Header, Fault> {
+        let verifier = &AsOf::genesis(verifier);
         match beyond_gap(proof, height) {
             Some(end) => Ok(end.verify(verifier).map(|_| end.header)?),
             None => check_proof(proof, height, verifier).map(|()| proof.header),
@@ -116,6 +134,8 @@ impl Stretches {
             // No honest node gives that proof, so none would end the walk.
             return Err(Fault::Wrong("the proof is of the genesis"));
         }
+        // The whole proof gets its tie afterwards.
+        let verifier = &AsOf::genesis(verifier);
         end.verify(verifier)?;
         let last = end.header;
 
@@ -149,7 +169,7 @@ impl Stretches {
     }
 
     pub(crate) fn walks_at(&self, validator: &Endpoint) -> Arc<Walks> {
-        self.0.lock().entry(validator.location.clone()).or_default().clone()
+        self.walks.lock().entry(validator.location.clone()).or_default().clone()
     }
 }
 

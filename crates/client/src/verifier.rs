@@ -4,27 +4,70 @@ use std::collections::HashSet;
 use std::sync::Arc;
 
 use parking_lot::Mutex;
-use tidewater_chain::{Aggregate, Chain, Hash, SignedSlice, Transfer, Verifier, Vote, VoteSignature};
+use tidewater_chain::{
+    Aggregate, BlockId, Chain, Epoch, Hash, Height, SignedSlice, Transfer, Verifier, Vote, VoteSignature,
+};
 
-/// The cache holds from one to two times this many aggregates.
+use crate::Epochs;
+
+/// The cache holds from one to two times this many aggregates, and as many tied blocks.
 const GENERATION: usize = 4096;
 
 /// A [`Verifier`] that remembers the aggregates that passed. A pairing costs a millisecond; the rest of a receipt
 /// costs microseconds.
 ///
-/// It remembers signatures, not blocks. So a forged proof of a block that is known to be final still fails, and
-/// whatever passes here passes offline too.
+/// It remembers signatures, not blocks. So a forged proof of a block that is known to be final still fails.
 #[derive(Debug)]
 pub struct CachingVerifier {
     chain: Arc<Chain>,
-    /// The newer generation, then the older. Each entry names its committee, for a slot's can change when its epoch becomes known.
-    passed: Mutex<[HashSet<(Hash, Vote, Aggregate)>; 2]>,
+    /// An online reader's, which say who has retired.
+    epochs: Option<Arc<Epochs>>,
+    /// Each entry names its committee, for a slot's can change when its epoch becomes known.
+    passed: Recent<(Hash, Vote, Aggregate)>,
+    /// Retired committees' blocks that a node has tied to a later one.
+    tied: Recent<BlockId>,
+}
+
+/// The newer generation, then the older.
+#[derive(Debug)]
+struct Recent<T>(Mutex<[HashSet<T>; 2]>);
+
+impl<T: Eq + std::hash::Hash> Recent<T> {
+    fn new() -> Self {
+        Self(Mutex::default())
+    }
+
+    fn contains(&self, item: &T) -> bool {
+        self.0.lock().iter().any(|generation| generation.contains(item))
+    }
+
+    fn insert(&self, item: T) {
+        let [newer, older] = &mut *self.0.lock();
+        if newer.len() >= GENERATION {
+            *older = std::mem::take(newer);
+        }
+        newer.insert(item);
+    }
 }
 
 impl CachingVerifier {
     /// An empty cache for `chain`.
     pub fn new(chain: Arc<Chain>) -> Self {
-        Self { chain, passed: Mutex::default() }
+        Self { chain, epochs: None, passed: Recent::new(), tied: Recent::new() }
+    }
+
+    /// The same for one who asks nodes, and so can believe a committee between the announcement of its end and its boundary.
+    pub fn following(epochs: Arc<Epochs>) -> Self {
+        Self { epochs: Some(epochs.clone()), ..Self::new(epochs.chain().clone()) }
+    }
+
+    pub(crate) fn on_tied(&self, block: BlockId) {
+        self.tied.insert(block);
+    }
+
+    /// The block at `height` is proven final.
+    pub(crate) fn on_final(&self, height: Height) {
+        self.epochs.iter().for_each(|epochs| epochs.on_final(height));
     }
 }
 
@@ -33,19 +76,23 @@ impl Verifier for CachingVerifier {
         &self.chain
     }
 
+    fn present(&self) -> &Epoch {
+        self.epochs.as_ref().map_or_else(|| self.chain.begun(), |epochs| epochs.present())
+    }
+
+    fn has_tied(&self, block: &BlockId) -> bool {
+        self.tied.contains(block)
+    }
+
     fn check_votes(&self, vote: &Vote, votes: &Aggregate) -> bool {
         let key = (self.chain.committee(vote.slot()).id(), *vote, votes.clone());
-        if self.passed.lock().iter().any(|generation| generation.contains(&key)) {
+        if self.passed.contains(&key) {
             return true;
         }
         if !self.chain.check_votes(vote, votes) {
             return false;
         }
-        let [newer, older] = &mut *self.passed.lock();
-        if newer.len() >= GENERATION {
-            *older = std::mem::take(newer);
-        }
-        newer.insert(key);
+        self.passed.insert(key);
         true
     }
 

@@ -43,7 +43,7 @@ impl Client {
     /// Each is proven to be final, of the list, and in its place, and a page's `next` is proven to have been reached. That no
     /// transfer is left out is the follower's word: ask your own, or use [`Self::blocks`].
     pub fn watch(&self, list: Arc<Watchlist>, from: Position) -> Watch {
-        let client = Self { roster: self.roster.fork().into(), ..self.for_stream() };
+        let client = Self { roster: self.roster.fork().into(), ..self.clone() };
         let next_page = |(client, list, from, mut open): (Self, Arc<Watchlist>, Position, Option<_>)| async move {
             let timing = Timing { request: client.timing.request + UPLOAD_TIME, ..client.timing };
             let question = |follower| client.watched_page(follower, open.take(), &list, from);

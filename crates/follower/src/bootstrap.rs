@@ -11,7 +11,7 @@ use anyhow::{Context, Result};
 use futures_util::StreamExt;
 use futures_util::future::join_all;
 use futures_util::stream::FuturesUnordered;
-use tidewater_chain::Manifest;
+use tidewater_chain::{Header, Manifest};
 use tidewater_client::{Endpoint, Epochs, Fault, Timing, within};
 use tidewater_ledger::{Ledger, OpeningError};
 use tidewater_server::SNAPSHOT_LOAN;
@@ -84,7 +84,9 @@ async fn latest(epochs: &Epochs, sources: &[Endpoint]) -> Option<Manifest> {
     }
     let offers = offers.into_iter().filter_map(Cell::into_inner);
     // A slow source may have shown that a quick one's signers had retired.
-    let offers = offers.filter(|it| epochs.chain().check_place(&it.header).is_ok());
+    let chain = epochs.chain();
+    let is_retired = |header: &Header| chain.is_retired_by(chain.epoch_at(header.slot), epochs.present());
+    let offers = offers.filter(|it| chain.check_place(&it.header).is_ok() && !is_retired(&it.header));
     offers.max_by_key(|it| it.header.height).filter(|it| it.header.height >= epochs.least_height())
 }
 

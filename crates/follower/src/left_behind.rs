@@ -2,7 +2,7 @@
 
 use tidewater_api::FinalBlock;
 use tidewater_archive::{Answer, Question};
-use tidewater_chain::{Chain, FinalityProof, Height};
+use tidewater_chain::{AsOf, Chain, FinalityProof, Height};
 use tidewater_client::ProvenBlock;
 use tidewater_store::Archive;
 
@@ -13,7 +13,8 @@ pub(crate) fn answer(archive: &Archive, chain: &Chain, question: Question) -> Op
         Question::Block(height) => {
             let read =
                 FinalBlock { proof: proof(archive, height)?, transfers: archive.transfers(height).ok()? };
-            let (block, proof) = ProvenBlock::check(read, height, chain).ok()?.into_parts();
+            // It was tied, if need be, before it was stored.
+            let (block, proof) = ProvenBlock::check(read, height, &AsOf::genesis(chain)).ok()?.into_parts();
             Some(Answer::Block(block.into(), proof))
         }
         Question::Slot(_) | Question::Transfer { .. } => None,

@@ -3,7 +3,9 @@
 use anyhow::{Context, Result, ensure};
 use serde_json::json;
 use tidewater_api::{FinalBlock, Position};
-use tidewater_chain::{Address, BalanceProof, Chain, FinalityProof, Header, Receipt, Slot, SlotOutcome};
+use tidewater_chain::{
+    Address, AsOf, BalanceProof, Chain, FinalityProof, Header, Receipt, Slot, SlotOutcome,
+};
 use tidewater_client::{Fault, ProvenBlock};
 
 use super::{Verdict, check_receipt, describe};
@@ -37,13 +39,16 @@ pub(super) fn check_balances(
 }
 
 pub(super) fn check_block(chain: &Chain, block: &FinalBlock) -> Result<Verdict> {
-    let (id, Header { height, slot, transfers, .. }) = (block.proof.verify(chain)?, block.proof.header);
+    let Header { height, slot, transfers, .. } = block.proof.header;
     if block.transfers.is_some() {
-        match ProvenBlock::check(block.clone(), height, chain) {
+        // That it can be renewed is said only of a block with nothing else wrong.
+        block.proof.verify(&AsOf::genesis(chain))?;
+        match ProvenBlock::check(block.clone(), height, &AsOf::genesis(chain)) {
             Err(Fault::Forged(error)) => return Err(error.into()),
             whole => ensure!(whole.is_ok(), "its `transfers` are not those of the block"),
         }
     }
+    let id = block.proof.verify(chain)?;
     let listed = if block.transfers.is_some() { "all listed in the file" } else { "not listed in the file" };
     Ok((
         format!(

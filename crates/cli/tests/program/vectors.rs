@@ -17,6 +17,9 @@ use crate::common::{Folder, free_ports};
 static VECTORS: LazyLock<Value> =
     LazyLock::new(|| serde_json::from_str(include_str!("../../../../docs/vectors.json")).unwrap());
 
+/// How `verify` ends if all that is wrong with a proof is that the founders have retired.
+const UNTIED: i32 = 5;
+
 fn cases(name: &str) -> impl Iterator<Item = Value> {
     VECTORS[name].as_array().unwrap().iter().cloned()
 }
@@ -105,7 +108,8 @@ fn a_whole_block_of_retired_keys_holds_no_transfer_that_their_receipt_could_not(
         {
             folder.write("proof.json", file);
             let output = folder.run(&format!("verify proof.json --kind {kind}"));
-            assert_eq!(output.status.success(), case["valid"], "{kind}: {output:?}");
+            let expected = if case["valid"] == true { UNTIED } else { 1 };
+            assert_eq!(output.status.code(), Some(expected), "{kind}: {output:?}");
         }
         assert_eq!(receipt.verify(&*chain).is_ok(), case["valid"]);
         assert_eq!(ProvenBlock::check(block, receipt.block.header.height, &*chain).is_ok(), case["valid"]);
@@ -114,18 +118,17 @@ fn a_whole_block_of_retired_keys_holds_no_transfer_that_their_receipt_could_not(
 
 /// Two receipts put different transfers in one place. Nothing that an offline reader has tells which is forged.
 #[test]
-#[should_panic(expected = "both receipts pass")]
 fn retired_keys_cannot_forge_a_receipt_of_their_own_time_for_an_offline_reader() {
     let ((folder, _), test) = (reader(), TestChain { chain: founders().into(), allocations: Vec::new() });
-    let passes = |amount| {
+    let status = |amount| {
         let mut receipt: Receipt = from_value(VECTORS["epoch_receipts"][0]["input"].clone()).unwrap();
         receipt.transfer = test.transfer(0, 1, amount, 0, receipt.block.header.height);
         receipt.block.header.root = receipt.transfer.leaf();
         receipt.block.finality = test.finality(receipt.block.header.id(&test.chain.id()));
         folder.write("paid.json", json!(receipt));
-        folder.run("verify paid.json").status.success()
+        folder.run("verify paid.json").status.code()
     };
-    assert!(!(passes(5) && passes(5_000)), "both receipts pass");
+    assert_eq!([5, 5_000].map(status), [Some(UNTIED); 2]);
 }
 
 fn rival_file() -> Vec<u8> {
@@ -153,9 +156,11 @@ fn a_rival_change_in_a_file_stops_later_runs_even_if_its_proof_cannot_be_saved()
         }
         fs::write(folder.path("rival.bin"), rival_file()).unwrap();
         folder.write("paid.json", &VECTORS["receipts"][0]["input"]);
+        // A rival is a worse answer than that, and comes first.
         let passes = |options: &str| {
             let mut command = folder.command(format!("verify paid.json {options}").trim());
-            command.env("XDG_STATE_HOME", folder.path("state")).output().unwrap().status.success()
+            command.env("XDG_STATE_HOME", folder.path("state")).output().unwrap().status.code()
+                == Some(UNTIED)
         };
         let trusting = format!("--trusted-hash {}", chain.latest_epoch().hash);
         assert!(!passes(&format!("--epochs rival.bin {trusting}")) && passes(""), "the hash rules it out");

@@ -4,7 +4,7 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use tidewater_chain::{FinalityProof, Height};
+use tidewater_chain::{AsOf, FinalityProof, Height};
 use tidewater_client::{Stretches, check_proof, within};
 use tidewater_store::Archive;
 use tokio::sync::mpsc;
@@ -56,9 +56,9 @@ async fn certify(sources: &Sources, mut height: Height, end: Height, core: &mpsc
     }
 }
 
-/// One with a gap fails its check.
+/// One with a gap fails its check. It needs no tie, for it is used only if it names a block that we have.
 pub(super) async fn short_proof(sources: &Sources, source: &Source, height: Height) -> Option<FinalityProof> {
     source.take_turn().await;
     let block = within(sources.timing.request, Stretches::abridged(&source.endpoint, height, false)).await;
-    Some(block.ok()?.proof).filter(|it| check_proof(it, height, &sources.verifier).is_ok())
+    Some(block.ok()?.proof).filter(|it| check_proof(it, height, &AsOf::genesis(&sources.verifier)).is_ok())
 }

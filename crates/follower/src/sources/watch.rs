@@ -3,7 +3,7 @@
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
-use tidewater_chain::{FinalityProof, Height};
+use tidewater_chain::{FinalityProof, Height, Verifier};
 use tidewater_client::{Fault, Stretches, within};
 use tidewater_server::NEAR_TIP_SLOTS;
 use tokio::task::yield_now;
@@ -73,9 +73,13 @@ async fn advance(
     height: Height,
     proof: &FinalityProof,
 ) -> Result<(), Fault> {
+    sources.refresh_epochs().await;
     within(sources.timing.request, sources.epochs.cover(&source.endpoint, proof)).await?;
     let reached = Stretches::reached(proof, height, &sources.verifier)?;
-    sources.chain().on_final(&reached);
+    sources.epochs.on_final(reached.height);
+    if sources.verifier.check_not_retired(reached.slot).is_ok() {
+        sources.chain().on_final(&reached);
+    }
     if reached.height > sources.frontier().height {
         sources.frontier.send_replace(reached);
     }

@@ -1,6 +1,7 @@
 //! A follower and its clients, which begin with only the genesis, across changes of committee.
 
-mod cross_checks;
+mod renewal;
+mod retired_keys;
 
 use std::sync::Arc;
 
@@ -15,9 +16,13 @@ use crate::harness::{Stage, shop};
 
 /// A chain whose epochs can be short.
 fn founded() -> Stage {
+    founded_on(2)
+}
+
+fn founded_on(protocol: u16) -> Stage {
     let test = TestChain::new(&[1; 5]);
     let mut genesis = test.chain.genesis().clone();
-    (genesis.protocol, genesis.parameters.replay_window) = (2, 10);
+    (genesis.protocol, genesis.parameters.replay_window) = (protocol, 10);
     Stage::on(TestChain { chain: Chain::reopen(genesis).unwrap().into(), ..test }, 3)
 }
 
@@ -26,6 +31,19 @@ fn admit(stage: &Stage, stake: u64) {
     let next = stage.world.test.chain.latest_epoch().committee.ids().count() as u16;
     let first_height = stage.world.reconfigure(Change::Admit(Member { stake, entry: entry(next) }));
     stage.grow(first_height + 3 - stage.world.height());
+}
+
+/// With a member of this stake, four of the five founders are under a fifth of the committee.
+const OUTWEIGHS_FOUNDERS: u64 = 20;
+
+/// Goes on into an epoch in which the founders' keys prove nothing.
+fn retire(stage: &Stage) {
+    admit(stage, OUTWEIGHS_FOUNDERS);
+}
+
+/// Only announces it, and gives its first height.
+fn announce_retirement(stage: &Stage) -> u64 {
+    stage.world.reconfigure(Change::Admit(Member { stake: OUTWEIGHS_FOUNDERS, entry: entry(5) }))
 }
 
 fn fresh(stage: &Stage) -> Epochs {
@@ -264,7 +282,7 @@ async fn the_quicker_of_two_rivals_gives_no_height_and_no_balance() {
 #[tokio::test]
 async fn retired_keys_forge_no_receipt_or_expiry_of_their_own_time_for_a_client_that_has_other_nodes() {
     let (stage, fork) = (founded(), founded());
-    admit(&stage, 7);
+    retire(&stage);
     let paid = stage.world.block(5).unwrap().transfers.unwrap()[0];
     let unpaid = fork.world.test.transfer(0, 1, 999, 0, 9);
     fork.world.add(vec![unpaid]);

@@ -7,4 +7,5 @@ mod leavers;
 mod operators;
 mod readers;
 mod refusals;
+mod renewal;
 mod retired;

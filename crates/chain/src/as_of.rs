@@ -1,0 +1,47 @@
+//! Checks proofs by another idea of who has retired than the chain's own.
+
+use crate::{Aggregate, Chain, Epoch, SignedSlice, Transfer, Verifier, Vote, VoteSignature};
+
+/// A [`Verifier`] for which a given epoch is the present one. It knows of no ties but those in the proofs.
+pub struct AsOf<'a> {
+    verifier: &'a dyn Verifier,
+    present: &'a Epoch,
+}
+
+impl<'a> AsOf<'a> {
+    /// Every known change has taken effect. That is for an offline check, which can ask nobody.
+    pub fn latest(verifier: &'a dyn Verifier) -> Self {
+        Self { verifier, present: verifier.chain().latest_epoch() }
+    }
+
+    /// Nobody has retired, so retired keys pass. That is for a block which something else ties to the present.
+    pub fn genesis(verifier: &'a dyn Verifier) -> Self {
+        Self { verifier, present: verifier.chain().epoch_at(0) }
+    }
+}
+
+impl Verifier for AsOf<'_> {
+    fn chain(&self) -> &Chain {
+        self.verifier.chain()
+    }
+
+    fn present(&self) -> &Epoch {
+        self.present
+    }
+
+    fn sum(&self, signatures: &[VoteSignature]) -> Option<VoteSignature> {
+        self.verifier.sum(signatures)
+    }
+
+    fn check_votes(&self, vote: &Vote, votes: &Aggregate) -> bool {
+        self.verifier.check_votes(vote, votes)
+    }
+
+    fn check_slice(&self, slice: &SignedSlice) -> bool {
+        self.verifier.check_slice(slice)
+    }
+
+    fn check_transfers(&self, transfers: &[Transfer]) -> Vec<bool> {
+        self.verifier.check_transfers(transfers)
+    }
+}

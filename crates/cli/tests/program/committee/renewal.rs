@@ -1,0 +1,81 @@
+//! Receipts of a committee that has retired, offline and renewed.
+
+use rustix::process::Signal;
+
+use crate::chain::Chain;
+use crate::common::{Folder, eventually};
+
+#[track_caller]
+fn ends(folder: &Folder, command: &str, status: i32, code: &str) {
+    let output = folder.run(&format!("{command} --json"));
+    let said = String::from_utf8(output.stderr).unwrap();
+    assert_eq!(output.status.code(), Some(status), "{command}: {said}");
+    assert!(said.contains(&format!("\"code\":\"{code}\"")), "{command}: {said}");
+}
+
+#[test]
+fn a_retired_committees_receipt_is_valid_only_once_renewed_and_a_forged_one_never() {
+    let mut chain = Chain::founded(&[12, 1, 3], 0, "");
+    let bo = chain.folder.account("bo");
+    let pay = |chain: &Chain, id, receipt: &str, amount: u32| {
+        let api = format!("--api 127.0.0.1:{}", chain.port(id));
+        chain
+            .folder
+            .ok(&format!("transfer --key shop.key --to {bo} --amount {amount} --receipt {receipt} {api}"));
+    };
+    pay(&chain, 1, "true.json", 10);
+    chain.folder.write("lines.csv", format!("{bo},10\n{bo},11\n"));
+    chain
+        .folder
+        .ok(&chain.folder.with_id(&format!("pay lines.csv --key shop.key --journal paid {}", chain.api())));
+    chain.propose("--remove v0", 0..3);
+    chain.enact();
+    pay(&chain, 1, "late.json", 12);
+    chain.votes_in(1, [1, 2]);
+    let hash = chain.status(2)["epoch_hash"].as_str().unwrap().to_owned();
+
+    // The founder's key begins the chain anew, where nobody hears it.
+    chain.kill(0..1);
+    (1..3).for_each(|id| chain.freeze(id));
+    chain.replace_machine(0);
+    chain.init(0..1);
+    chain.start(0..1);
+    chain.votes_in(0, [0]);
+    pay(&chain, 0, "false.json", 9999);
+    chain.kill(0..1);
+    (1..3).for_each(|id| chain.signal(id, Signal::CONT));
+
+    let (folder, api) = (&chain.folder, chain.api());
+    eventually("the new epoch's first block", || {
+        folder.run(&format!("epochs {api}")).status.success()
+            && folder.json(&format!("epochs {api}"))["epoch"] == 1
+    });
+    for (file, options) in [("true", ""), ("false", ""), ("false", &*format!("--trusted-hash {hash}"))] {
+        ends(folder, &format!("verify {file}.json {options}"), 5, "untied");
+    }
+    let before = ["true.json", "false.json"].map(|file| folder.read(file));
+    ends(folder, &format!("renew true.json --api 127.0.0.1:{}", chain.port(0)), 1, "unanswered");
+    ends(folder, &format!("renew false.json {api}"), 1, "forged");
+    folder.write("altered.json", before[0].replace("\"10\"", "\"1000\""));
+    ends(folder, &format!("renew altered.json {api}"), 1, "forged");
+    assert_eq!(["true.json", "false.json"].map(|file| folder.read(file)), before);
+
+    for (file, renewed) in [("true.json", 1), ("true.json", 0)] {
+        assert_eq!(folder.json(&format!("renew {file} {api}"))["renewed"], renewed);
+        folder.ok(&format!("verify {file} --trusted-hash {hash}"));
+    }
+    folder.ok(&format!("renew late.json --out renewed.json {api}"));
+    folder.ok("verify renewed.json");
+
+    let mut lines = Vec::new();
+    for file in std::fs::read_dir(folder.path("paid/receipts")).unwrap() {
+        let name = format!("paid/receipts/{}", file.unwrap().file_name().display());
+        folder.ok(&format!("renew {name} {api}"));
+        lines.extend(folder.read(&name).lines().map(str::to_owned));
+    }
+    assert_eq!(lines.len(), 2);
+    for line in lines {
+        folder.write("line.json", line);
+        folder.ok("verify line.json");
+    }
+}

@@ -1,0 +1,305 @@
+//! Retired keys forge blocks of their own epoch, while the honest nodes fail, or are not asked at all.
+
+use std::sync::Arc;
+use std::sync::atomic::{AtomicUsize, Ordering::SeqCst};
+use std::time::Duration;
+
+use tidewater_api::{Position, Status};
+use tidewater_chain::{ProofError, Receipt, Transfer};
+use tidewater_client::{Client, Endpoint, Epochs, Error, Fault, Timing};
+use tidewater_follower::{Config, Follower};
+use tokio::io::{AsyncReadExt, AsyncWriteExt};
+use tokio::net::{TcpListener, TcpStream};
+
+use super::{announce_retirement, fault, forked, founded, founded_on, fresh, patient_client_of, retire};
+use crate::fake::Conduct;
+use crate::harness::{Stage, eventually, shop};
+
+/// A chain with a new committee, the founders' fork of its first epoch, and a transfer that only the fork holds.
+fn replayed() -> (Stage, Stage, Transfer) {
+    let (stage, fork) = (founded(), founded());
+    retire(&stage);
+    let unpaid = fork.world.test.transfer(0, 1, 999, 0, 9);
+    fork.world.add(vec![unpaid]);
+    (stage, fork, unpaid)
+}
+
+/// An honest node, whose proxy answers with `status` until the `refusals` are used up.
+async fn refusing(stage: &Stage, status: u16, refusals: Arc<AtomicUsize>) -> Endpoint {
+    let node = stage.world.serve(Conduct::Honest).await.to_string().replace("http:", "").replace('/', "");
+    let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
+    let endpoint = listener.local_addr().unwrap().to_string().parse().unwrap();
+    tokio::spawn(async move {
+        while let Ok((client, _)) = listener.accept().await {
+            tokio::spawn(pass_on(client, TcpStream::connect(&node).await.unwrap(), status, refusals.clone()));
+        }
+    });
+    endpoint
+}
+
+async fn pass_on(
+    mut client: TcpStream,
+    mut node: TcpStream,
+    status: u16,
+    refusals: Arc<AtomicUsize>,
+) -> Option<()> {
+    let refusal = format!("HTTP/1.1 {status} No\r\ncontent-length: 0\r\n\r\n");
+    loop {
+        let (mut request, mut answer) = (Vec::with_capacity(4096), Vec::with_capacity(4096));
+        tokio::select! {
+            read = client.read_buf(&mut request) => read.ok()?.checked_sub(1)?,
+            read = node.read_buf(&mut answer) => read.ok()?.checked_sub(1)?,
+        };
+        if !request.is_empty() && refusals.load(SeqCst) > 0 {
+            refusals.store(refusals.load(SeqCst).saturating_sub(1), SeqCst);
+            (request, answer) = (Vec::new(), refusal.clone().into());
+        }
+        node.write_all(&request).await.and(client.write_all(&answer).await).ok()?;
+    }
+}
+
+/// The forger, and two honest nodes that each refuse their first requests.
+async fn beside_refusers(stage: &Stage, fork: &Stage, status: u16, refusals: usize) -> Vec<Endpoint> {
+    let honest = || refusing(stage, status, Arc::new(refusals.into()));
+    vec![fork.world.serve(Conduct::Honest).await, honest().await, honest().await]
+}
+
+/// Has read of the change in a file. Nothing has told it that the boundary has passed.
+fn from_file(stage: &Stage) -> Epochs {
+    let epochs = fresh(stage);
+    epochs.read(&stage.world.test.chain.epochs_file()).unwrap();
+    epochs
+}
+
+fn informed(stage: &Stage, nodes: Vec<Endpoint>, patience_ms: u64) -> Client {
+    let (patience, long) = (Duration::from_millis(patience_ms), Duration::from_secs(120));
+    Client::with_epochs(from_file(stage).into(), nodes).with_timing(Timing {
+        patience,
+        request: long,
+        submit: long,
+    })
+}
+
+async fn look_up(client: &Client, transfer: &Transfer) -> Result<Option<Receipt>, Error> {
+    client.receipt(&transfer.id(&client.chain().id()), None).await
+}
+
+#[tokio::test]
+async fn a_client_that_knows_of_the_retirement_believes_no_forger_though_it_hears_nobody_else() {
+    let (stage, fork, unpaid) = replayed();
+    let forger = vec![fork.world.serve(Conduct::Frank).await];
+    let unaware = Client::with_epochs(fresh(&stage).into(), forger.clone());
+    assert!(matches!(look_up(&unaware, &unpaid).await, Ok(Some(_))), "the forgery is bad");
+
+    let remembering = || fresh(&stage).remembered_in(stage.path("kept")).unwrap();
+    let honest = vec![stage.world.serve(Conduct::Honest).await];
+    Client::with_epochs(remembering().into(), honest).height().await.unwrap();
+    let trusting = from_file(&stage).trusting(Some(stage.world.test.chain.latest_epoch().hash));
+    let expired = fork.world.test.transfer(0, 1, 7, 7, 4);
+    for epochs in [from_file(&stage), remembering(), trusting] {
+        let client = Client::with_epochs(epochs.into(), forger.clone());
+        assert_eq!(fault(look_up(&client, &unpaid).await), Fault::Untied);
+        assert_eq!(fault(client.audit(&expired).await), Fault::Untied);
+        assert_eq!(fault(client.block(4).await), Fault::Untied);
+        assert_eq!(fault(client.blocks(4).next().await), Fault::Untied);
+        assert_eq!(fault(client.slot(4).await), Fault::Untied);
+        assert_eq!(fault(client.proven_balance_since(&shop(), 0, None).await), Fault::Untied);
+    }
+}
+
+#[tokio::test]
+async fn honest_nodes_that_stay_busy_or_down_do_not_leave_the_word_to_a_forger() {
+    let (stage, fork, unpaid) = replayed();
+    for status in [429, 502] {
+        let client = informed(&stage, beside_refusers(&stage, &fork, status, usize::MAX).await, 100);
+        assert!(matches!(look_up(&client, &unpaid).await, Err(Error::Unanswered(_))), "after HTTP {status}");
+    }
+}
+
+#[tokio::test]
+async fn a_node_that_has_failed_for_a_moment_then_says_that_a_forged_transfer_is_unknown() {
+    let (stage, fork, unpaid) = replayed();
+    for status in [429, 502] {
+        let client = informed(&stage, beside_refusers(&stage, &fork, status, 5).await, 30_000);
+        let answer = eventually("an answer", async || look_up(&client, &unpaid).await.ok()).await;
+        assert_eq!(answer, None, "after HTTP {status}");
+    }
+}
+
+#[tokio::test]
+async fn a_node_that_is_busy_for_a_moment_still_shows_that_keys_have_retired() {
+    let (stage, fork) = forked();
+    let client = patient_client_of(&stage, beside_refusers(&stage, &fork, 429, 2).await);
+    assert_eq!(fault(client.proof(fork.world.height()).await), ProofError::WrongEpoch.into());
+}
+
+/// An honest node beside dead ones looks the same.
+#[tokio::test]
+#[should_panic(expected = "it believes the forger")]
+async fn retired_keys_forge_no_receipt_for_a_client_that_has_never_heard_of_their_retirement() {
+    let (stage, fork, unpaid) = replayed();
+    let client =
+        Client::with_epochs(fresh(&stage).into(), beside_refusers(&stage, &fork, 502, usize::MAX).await);
+    assert!(!matches!(look_up(&client, &unpaid).await, Ok(Some(_))), "it believes the forger");
+}
+
+async fn beside_a_busy_node(stage: &Stage) -> Vec<Endpoint> {
+    vec![stage.world.serve(Conduct::Honest).await, refusing(stage, 429, Arc::new(usize::MAX.into())).await]
+}
+
+/// The first blocks lie several pages of headers below the change.
+fn long_ago(protocol: u16) -> Stage {
+    let stage = founded_on(protocol);
+    (0..520).for_each(|_| stage.world.add(Vec::new()));
+    retire(&stage);
+    stage
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 1)]
+async fn one_busy_node_of_two_does_not_withhold_a_block_of_a_retired_committee() {
+    for protocol in [2, 3] {
+        let mut stage = long_ago(protocol);
+        let nodes = beside_a_busy_node(&stage).await;
+        let first = stage.world.block(1).map(|it| it.proof);
+        assert_eq!(informed(&stage, nodes.clone(), 100).proof(1).await, Ok(first));
+        let config = Config { sources: nodes, ..stage.config(&[]).await };
+        stage.follower = Some(Follower::start(config).unwrap());
+        stage.status_when("it has the chain", |it| it.height == stage.world.height()).await;
+    }
+}
+
+#[tokio::test]
+async fn a_stream_of_a_retired_committees_blocks_fetches_each_page_of_headers_twice_at_most() {
+    let stage = long_ago(2);
+    let mut blocks = informed(&stage, vec![stage.world.serve(Conduct::Honest).await], 30_000).blocks(1);
+    for height in 1..=stage.world.height() {
+        assert_eq!(*blocks.next().await.unwrap().proof(), stage.world.block(height).unwrap().proof);
+    }
+    assert!(stage.world.streams_asked.load(SeqCst) <= 1 + 2 * 3);
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 1)]
+async fn a_follower_from_the_genesis_gives_statements_and_watches_of_a_retired_committees_time() {
+    for protocol in [2, 3] {
+        let mut stage = founded_on(protocol);
+        retire(&stage);
+        stage.follow(&[Conduct::Honest, Conduct::Dead]).await;
+        stage.status_when("it has the chain", |it| it.height == stage.world.height()).await;
+        stage.follow(&[Conduct::Honest]).await;
+        stage.assert_true().await;
+        let list = tidewater_api::Watchlist::new(vec![shop()]).unwrap();
+        let (mut pages, mut listed) = (stage.client().watch(list.into(), Position::start_of(1)), Vec::new());
+        while listed.len() < stage.truth().len() {
+            listed.extend(pages.next().await.unwrap().transfers.iter().map(|it| it.transfer));
+        }
+        assert_eq!(listed, stage.truth());
+    }
+}
+
+#[tokio::test]
+async fn a_node_that_lacks_the_first_blocks_of_a_page_of_headers_still_ties_the_later_ones() {
+    let stage = founded();
+    retire(&stage);
+    let client = informed(&stage, vec![stage.world.serve(Conduct::Lacking(5)).await], 30_000);
+    assert_eq!(client.proof(6).await, Ok(stage.world.block(6).map(|it| it.proof)));
+}
+
+#[tokio::test]
+async fn a_forger_that_passes_every_true_header_on_cannot_tie_its_block_to_them() {
+    for protocol in [2, 3] {
+        let (stage, fork) = (founded_on(protocol), founded_on(protocol));
+        stage.grow(2);
+        retire(&stage);
+        fork.world.add(Vec::new());
+        let (node, mut forged) =
+            (stage.world.serve(Conduct::Honest).await, fork.world.block(4).unwrap().proof);
+        let verdict = informed(&stage, vec![node.clone()], 3_000).complete(&node, &mut forged).await;
+        assert_eq!(verdict, Err(ProofError::NotInHistory.into()));
+    }
+}
+
+#[tokio::test]
+async fn payments_go_on_between_a_retirements_announcement_and_its_boundary() {
+    let stage = founded();
+    announce_retirement(&stage);
+    stage.grow(2);
+    let (paid, honest) = (*stage.truth().last().unwrap(), || stage.world.serve(Conduct::Honest));
+    let told_by_node = |nodes| Client::with_epochs(fresh(&stage).into(), nodes);
+    let told_by_file = informed(&stage, vec![honest().await, honest().await], 30_000);
+    for client in
+        [told_by_node(vec![honest().await]), told_by_node(beside_a_busy_node(&stage).await), told_by_file]
+    {
+        client.sync_epochs().await.unwrap();
+        assert_eq!(client.chain().latest_epoch().number, 1);
+        assert_eq!(client.height().await, Ok(stage.world.height()));
+        assert_eq!(look_up(&client, &paid).await.unwrap().map(|it| it.transfer), Some(paid));
+    }
+}
+
+/// The founders replay the true announcement, and then go their own way.
+#[tokio::test]
+async fn a_forger_that_hides_only_the_boundary_is_not_believed_even_by_a_majority() {
+    let (stage, fork) = (founded(), founded());
+    retire(&stage);
+    announce_retirement(&fork);
+    let unpaid = fork.world.test.transfer(0, 1, 999, 0, 9);
+    fork.world.add(vec![unpaid]);
+    let forger = || fork.world.serve(Conduct::Frank);
+    assert_eq!(fault(look_up(&informed(&stage, vec![forger().await], 100), &unpaid).await), Fault::Untied);
+
+    for slow in [Conduct::Slow, Conduct::Remote] {
+        let slow = stage.world.serve(slow(Duration::from_millis(300))).await;
+        let client = patient_client_of(&stage, vec![forger().await, forger().await, slow]);
+        assert_eq!(look_up(&client, &unpaid).await, Ok(None));
+    }
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 1)]
+async fn a_follower_goes_on_between_a_retirements_announcement_and_its_boundary() {
+    let mut stage = founded();
+    stage.follow(&[Conduct::Honest]).await;
+    let first_height = announce_retirement(&stage);
+    stage.grow(2);
+    stage.caught_up().await;
+    stage.grow(first_height + 1 - stage.world.height());
+    stage.assert_true().await;
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 1)]
+async fn a_follower_that_was_down_across_a_retirement_takes_no_block_from_quicker_forgers() {
+    let (mut stage, fork) = (founded(), founded());
+    stage.follow(&[Conduct::Honest]).await;
+    stage.caught_up().await;
+    stage.stop();
+    retire(&stage);
+    (0..stage.world.height() + 20).for_each(|_| fork.world.add(Vec::new()));
+    let mut config = stage.config(&[Conduct::Slow(Duration::from_millis(300))]).await;
+    for _ in 0..2 {
+        config.sources.insert(0, fork.world.serve(Conduct::Honest).await);
+    }
+    stage.follower = Some(Follower::start(config).unwrap());
+    stage.status_when("it goes on", |it| it.height > 3).await;
+    assert_eq!(stage.endpoint().block(4, false).await.unwrap().proof, stage.world.block(4).unwrap().proof);
+    stage.status_when("it has the chain", |it| it.height == stage.world.height()).await;
+    stage.follow(&[Conduct::Honest]).await;
+    stage.assert_true().await;
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 1)]
+async fn a_follower_stores_no_block_of_retired_keys_that_is_no_ancestor_of_a_later_committees() {
+    let (mut stage, _, _) = replayed();
+    let forger = Conduct::Altering(|world, block| {
+        let parent = world.block(block.proof.header.height - 1).map(|it| it.proof.header);
+        if let Some(parent) = parent.filter(|it| it.height == 1) {
+            *block = world.seal(&parent, Vec::new(), &[0, 1, 2, 3]);
+        } else if block.proof.header.height > 2 {
+            block.transfers = None;
+        }
+    });
+    stage.follow(&[forger]).await;
+    let is_caught = |fault: &String| fault.contains("not in the chain's history");
+    let is_decided = |it: &Status| it.height > 1 || it.sources[0].fault.iter().any(is_caught);
+    assert!(stage.status_when("the forged block is judged", is_decided).await.height <= 1);
+    stage.follow(&[Conduct::Honest]).await;
+    stage.assert_true().await;
+}
