@@ -60,6 +60,7 @@ A page called *attacked* tells of an attempt to break a design, and is listed af
 - [Changing the committee on real processes](changing-the-committee.md): the commands, links that follow epochs, and what playing the operator found
 - [One door for every block](the-one-door.md): what ties a retired committee's blocks to the present, on each way into a validator
 - [Readers across epochs](readers-across-epochs.md): when clients fetch changes, what they remember, and what retired keys can do
+- [Readers and retired keys](readers-and-retired-keys.md): ties in the place of a vote, a grace before the boundary, and renewal
 - [Fees and issuing](fees-and-issuing.md): where the rules live, when the most fee is fixed, and how to type 12.50
 
 ### Leaders that fail or lie
@@ -605,7 +606,9 @@ The first 47 are numbered by their harm, worst first. Those that are still open 
 - [419. A test's dead source gave up its port](bugs/bug-419-a-dead-source-gave-up-its-port.md)
 - [420. The archive fed a retired key's blocks to a validator that knew better](bugs/bug-420-archive-feeds-retired-keys.md)
 - [421. `restore` put forged blocks in the place of lost ones](bugs/bug-421-restore-takes-retired-keys.md)
+- [422. A follower that was down across a change took forged blocks](bugs/bug-422-a-follower-took-retired-keys-blocks.md)
 - [423. One small member passed a retired key's blocks to a validator that knew better](bugs/bug-423-a-member-passes-on-retired-keys.md)
+- [424. `verify` said "valid for good" of a forged receipt](bugs/bug-424-verify-passed-a-forged-receipt.md)
 - [425. Two transfers both gave status 0, and one payment moved](bugs/bug-425-two-transfers-one-payment.md)
 - [426. One UUID in 500,000 came back as other text](bugs/bug-426-uuid-taken-for-text.md)
 - [427. Books kept from webhooks drifted](bugs/bug-427-webhooks-had-no-fee.md)

@@ -56,3 +56,7 @@ A model that wrote none of it had a leaver announce the change honestly, and its
 
 To have a busy node answer the question all the same would gain nothing. A recent header passes no gate, so that `busy` comes from a proxy's limit or a stuck disk.
 So receipts still wait for the boundary, and `one_busy_node_of_two_…_while_a_change_is_announced` is expected to fail.
+
+## Ended in 0.4.0
+
+The vote is gone. A reader that knows of the retirement believes such a block only [with a tie by hashes](../readers-and-retired-keys.md), whichever nodes are down, and so does an offline check. The tests are now in `following/epochs/retired_keys.rs`. One that has never heard of the retirement remains a limit.
