@@ -22,8 +22,12 @@ impl Library {
             }
             let top = self.lowest_tied_above(cx, volume);
             let Some(outline) = self.outline(cx, top) else {
-                // Each takes a roll call first, and those need not wait for each other.
-                (volume + 1..top).rev().take(cx.terms.volumes_ahead()).for_each(|it| _ = self.roll(cx, it));
+                // Each takes round trips, and only their ties must wait for each other.
+                for next in (volume + 1..top).rev().take(cx.terms.volumes_ahead()) {
+                    if self.catalogues.peek(next).is_none() {
+                        self.send_for_catalogue(cx, next);
+                    }
+                }
                 return None;
             };
             self.last_hashes.insert(top - 1, outline.headers()[0].parent.hash);

@@ -165,3 +165,17 @@ fn leavers_that_lie_before_their_release_cannot_hide_a_transfer() {
     let question = Question::Transfer { id: world.block(3).body().ids()[0], expires: 3, before: FORGED + 1 };
     assert_ne!(world.ask(4, question), Answer::Absent, "a paid transfer is absent");
 }
+
+#[test]
+fn ties_make_a_long_hand_over_take_under_twice_as_long() {
+    let [before, after] = [0, 1].map(|begun| {
+        let mut world = World::archived(&STAKES, &[1; 400]);
+        world.change([remove(0..4), admit(4..9)].concat());
+        world.test.chain.on_begun(begun);
+        let start = world.now;
+        NEWCOMERS.for_each(|id| world.start(id));
+        world.run_until(|world| world.stock(0).is_released());
+        world.now - start
+    });
+    assert!(after < 2 * before, "{after:?}, and {before:?} before the retirement");
+}
