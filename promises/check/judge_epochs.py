@@ -3,6 +3,7 @@
 from typing import TYPE_CHECKING, Any
 
 from epochs import epoch_of
+from formats import is_in_history, root
 from record import NEVER, S
 
 if TYPE_CHECKING:
@@ -13,6 +14,7 @@ def decide(j: "Judge") -> None:
     if j.r.run.get("committees"):
         as_approved(j)
         newcomers_and_leavers(j)
+        history(j)
 
 
 def as_approved(j: "Judge") -> None:
@@ -31,6 +33,19 @@ def as_approved(j: "Judge") -> None:
                 j.answer("D91", node, at, changes.setdefault(change["epoch"], change) == change, f"a rival change to epoch {change['epoch']}")
         elif q["path"] == "/v1/status":
             j.answer("D91", node, at, body["epoch"] == r.epoch_at_height(body["height"]), f"epoch {body['epoch']} at height {body['height']}")
+
+
+def history(j: "Judge") -> None:
+    answers = [q for q in j.requests if q["status"] == 200 and isinstance(q["body"], dict)]
+    changes = (proof["change"] for q in answers if q["path"].startswith("/v1/epochs") for proof in q["body"]["proofs"])
+    roots = {change["epoch"]: change["history"] for change in changes if change.get("history")}
+    for epoch, it in roots.items():
+        hashes = [bytes.fromhex(block) for block in j.hashes[1 : it["blocks"] + 1]]
+        j.case("D91", len(hashes) < it["blocks"] or root(hashes).hex() == it["root"], f"the change to epoch {epoch} has the root of another history")
+    for q in answers:
+        proof = q["body"].get("proof") or q["body"].get("receipt", {}).get("block")
+        if proof and "history" in proof.get("finality", {}):
+            j.answer("D91", q["validator"], q["at_us"], is_in_history(proof, j.g.block_hash, roots), f"{q['path']} has a false path of history")
 
 
 def newcomers_and_leavers(j: "Judge") -> None:

@@ -123,6 +123,10 @@ pub struct Status {
     pub pending: u64,
     /// Where the chain is stuck, if it is.
     pub stall: Option<Stall>,
+    /// Whether a validator cannot work out the root of history yet. From protocol 3 on, a change of committee waits until 20% of
+    /// the stake can.
+    #[serde(default)]
+    pub lacks_history: bool,
     /// Whether it has yet to vote, and its log is missing, damaged or old. It then needs a chain that moves without it.
     #[serde(default)]
     pub lacks_log: bool,

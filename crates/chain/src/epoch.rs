@@ -10,8 +10,8 @@ use serde::{Deserialize, Serialize};
 
 use crate::{
     ApprovedProposal, BlockId, BlockKind, Chain, Committee, Domain, Finality, FinalityProof, Genesis,
-    GenesisError, Hash, Header, Height, HistoryRoot, Money, MoneySchedule, ProofError, ProposalError, Rules,
-    SLOTS_PER_EPOCH, Slot, ValidatorId, Verifier, VoteKey, epoch_of,
+    GenesisError, Hash, Header, Height, HistoryPeaks, HistoryRoot, Money, MoneySchedule, ProofError,
+    ProposalError, Rules, SLOTS_PER_EPOCH, Slot, ValidatorId, Verifier, VoteKey, epoch_of,
 };
 
 /// Counts a chain's epochs, from 0.
@@ -89,14 +89,26 @@ impl BorshDeserialize for EpochChange {
 }
 
 impl EpochChange {
-    /// What the reconfiguration block at `height` announces, if it ends `epoch` with `approved`.
-    pub fn new(chain: &Chain, epoch: EpochNumber, height: Height, approved: ApprovedProposal) -> Self {
+    /// What the reconfiguration block at `height` announces, if it ends `epoch` with `approved`. The `history` is that of all
+    /// blocks before it, and counts only from protocol 3 on.
+    pub fn new(
+        chain: &Chain,
+        epoch: EpochNumber,
+        height: Height,
+        approved: ApprovedProposal,
+        history: &HistoryPeaks,
+    ) -> Self {
         Self {
             epoch: epoch + 1,
             boundary_height: chain.boundary_height_after(height),
-            history: None,
+            history: Self::has_root(chain, epoch).then(|| history.root()),
             approved,
         }
+    }
+
+    /// Whether the change that ends `epoch` has a root of history.
+    fn has_root(chain: &Chain, epoch: EpochNumber) -> bool {
+        chain.epoch(epoch.into()).is_some_and(|it| it.rules.commits_to_history())
     }
 
     /// Its hash on the chain `chain_id`, which is the `register` of the reconfiguration block.
@@ -109,7 +121,9 @@ impl EpochChange {
         if height > self.approved.proposal.expires {
             return Err(ProposalError::Expired(self.approved.proposal.expires).into());
         }
-        let fits = self.ends_epoch_of(slot) && self.boundary_height == chain.boundary_height_after(height);
+        let fits = self.ends_epoch_of(slot)
+            && self.has_form_of_its_epoch(chain)
+            && self.boundary_height == chain.boundary_height_after(height);
         fits.then_some(()).ok_or(EpochError::WrongBlock)
     }
 
@@ -117,6 +131,11 @@ impl EpochChange {
     pub fn may_yet_be_final(&self, chain: &Chain, tip: &Header) -> bool {
         self.epoch > chain.latest_epoch().number
             && self.boundary_height >= chain.boundary_height_after(tip.height + 1)
+    }
+
+    /// Whether the root is the true one is for voters to check.
+    fn has_form_of_its_epoch(&self, chain: &Chain) -> bool {
+        self.history.is_some() == Self::has_root(chain, self.epoch.saturating_sub(1))
     }
 
     fn ends_epoch_of(&self, slot: Slot) -> bool {
@@ -173,6 +192,7 @@ impl EpochChangeProof {
                 if header.kind() != BlockKind::Suffix
                     || (header.register, header.height) != (hash, change.boundary_height)
                     || !change.ends_epoch_of(header.slot)
+                    || !change.has_form_of_its_epoch(chain)
                     || finality.block() != Some(header.id(&chain.id()))
                 {
                     return Err(EpochError::WrongBlock);

@@ -21,6 +21,52 @@ pub fn history_leaf(hash: &Hash) -> Hash {
     merkle::leaf(&hash.0)
 }
 
+/// A full subtree: that of the `index`th run of two to the power of `level` blocks.
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+pub struct Subtree {
+    /// How far its root is above the leaves.
+    pub level: u32,
+    /// Its place among the nodes of that level.
+    pub index: u64,
+}
+
+impl Subtree {
+    /// The largest ones that make up a tree of so many `blocks`, from the last to the first.
+    pub fn peaks(blocks: Height) -> impl Iterator<Item = Self> {
+        let levels = (0..Height::BITS).filter(move |level| blocks >> level & 1 == 1);
+        levels.map(move |level| Self { level, index: (blocks >> level) - 1 })
+    }
+
+    /// The height of its last block.
+    pub fn last_height(self) -> Height {
+        (self.index + 1) << self.level
+    }
+
+    /// Its halves, unless it is a leaf.
+    pub fn children(self) -> Option<[Self; 2]> {
+        let level = self.level.checked_sub(1)?;
+        Some([0, 1].map(|side| Self { level, index: 2 * self.index + side }))
+    }
+
+    /// Those whose roots are the path of the block at `height`, in a tree of so many `blocks`. That may not fill them.
+    fn siblings(height: Height, blocks: Height) -> impl Iterator<Item = Self> {
+        (0..merkle::depth(blocks as usize) as u32)
+            .map(move |level| Self { level, index: (height - 1) >> level ^ 1 })
+    }
+
+    /// Its node in a tree of so many `blocks`, given the roots of the subtrees that are `full` there.
+    fn root_among(self, blocks: Height, full: &impl Fn(Self) -> Option<Hash>) -> Option<Hash> {
+        if self.last_height() <= blocks {
+            full(self)
+        } else if self.index << self.level >= blocks {
+            Some(Hash::ZERO)
+        } else {
+            let [left, right] = self.children()?.map(|it| it.root_among(blocks, full));
+            Some(merkle::node(&left?, &right?))
+        }
+    }
+}
+
 /// All that it takes to extend the tree and find its root: the roots of its full subtrees.
 #[derive(Debug, Clone, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub struct HistoryPeaks {
@@ -29,6 +75,20 @@ pub struct HistoryPeaks {
 }
 
 impl HistoryPeaks {
+    /// Those of a tree of so many `blocks`, if `root_of` has them all.
+    pub fn of(blocks: Height, root_of: impl Fn(Subtree) -> Option<Hash>) -> Option<Self> {
+        let mut peaks = vec![None; (Height::BITS - blocks.leading_zeros()) as usize];
+        for peak in Subtree::peaks(blocks) {
+            peaks[peak.level as usize] = Some(root_of(peak)?);
+        }
+        Some(Self { peaks })
+    }
+
+    /// Each peak, with its root.
+    pub fn subtrees(&self) -> impl Iterator<Item = (Subtree, Hash)> {
+        Subtree::peaks(self.blocks()).zip(self.peaks.iter().flatten().copied())
+    }
+
     /// The height of the last block.
     pub fn blocks(&self) -> Height {
         self.peaks.iter().rev().fold(0, |count, peak| count << 1 | Height::from(peak.is_some()))
@@ -72,6 +132,30 @@ pub struct HistoryPath {
 }
 
 impl HistoryPath {
+    /// The path of `block` to the [first root](Chain::history_root_over) over `height`, if `root_of` has the subtrees that it
+    /// takes, and they show that block at that height.
+    pub fn of(
+        chain: &Chain,
+        height: Height,
+        block: BlockId,
+        root_of: impl Fn(Subtree) -> Option<Hash>,
+    ) -> Option<Self> {
+        let (epoch, HistoryRoot { blocks, .. }) =
+            chain.history_root_over(height).filter(|it| height > 0 && it.1.blocks < 1 << 62)?;
+        let path = Subtree::siblings(height, blocks)
+            .map(|it| it.root_among(blocks, &root_of))
+            .collect::<Option<_>>()?;
+        Some(Self { block, epoch, path }).filter(|it| it.verify(chain, height).is_ok())
+    }
+
+    /// The full subtrees on the verified path of the block at `height`, with their roots.
+    pub fn subtrees(&self, chain: &Chain, height: Height) -> impl Iterator<Item = (Subtree, Hash)> {
+        let blocks = chain.history_root(self.epoch).map_or(0, |it| it.blocks);
+        Subtree::siblings(height, blocks)
+            .zip(self.path.iter().copied())
+            .filter(move |it| it.0.last_height() <= blocks)
+    }
+
     /// Checks that the block is the one at `height`.
     pub fn verify(&self, chain: &Chain, height: Height) -> Result<(), ProofError> {
         chain.check_no_rival()?;

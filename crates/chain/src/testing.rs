@@ -5,9 +5,9 @@ use std::sync::Arc;
 use crate::{
     AccountKey, AccountNumber, AccountNumbers, Accounts, Address, Aggregate, Allocation, Announcement,
     Approval, ApprovalTally, ApprovedProposal, BlockId, Certificate, Chain, Change, Claim, Entry, Epoch,
-    EpochChange, EpochChangeProof, Finality, FinalityProof, Genesis, Hash, Header, Height, KeySigner,
-    LinkKey, Member, Parameters, Payment, Proposal, Reference, Signer, Slot, Stake, Transfer, ValidatorId,
-    ValidatorIndex, ValidatorKeys, Verifier, Vote, epoch_of,
+    EpochChange, EpochChangeProof, Finality, FinalityProof, Genesis, Hash, Header, Height, HistoryPath,
+    HistoryPeaks, KeySigner, LinkKey, Member, Parameters, Payment, Proposal, Reference, Signer, Slot, Stake,
+    Transfer, ValidatorId, ValidatorIndex, ValidatorKeys, Verifier, Vote, epoch_of,
 };
 
 /// How many accounts a [`TestChain`] funds.
@@ -109,9 +109,38 @@ impl TestChain {
 
     /// The proof of a made-up reconfiguration block.
     pub fn announce(&self, approved: ApprovedProposal, slot: Slot, height: Height) -> EpochChangeProof {
-        let change = EpochChange::new(&self.chain, epoch_of(slot) as u32, height, approved);
-        let header =
-            Header { slot, height, slices: 1, register: change.hash(&self.chain.id()), ..Header::GENESIS };
+        self.announce_in(approved, Header { slot, height, ..Header::GENESIS }, &HistoryPeaks::default())
+    }
+
+    /// The same for the child of the last of these `headers`, which begin at height 1. From protocol 3 on it has their root.
+    pub fn announce_over(
+        &self,
+        approved: ApprovedProposal,
+        slot: Slot,
+        headers: &[Header],
+    ) -> EpochChangeProof {
+        let (id, parent, mut history) =
+            (self.chain.id(), headers.last().unwrap_or(&Header::GENESIS), HistoryPeaks::default());
+        headers.iter().for_each(|header| history.push(&header.id(&id).hash));
+        let header = Header {
+            slot,
+            height: parent.height + 1,
+            parent: parent.id(&id),
+            time: parent.time,
+            ..Header::GENESIS
+        };
+        self.announce_in(approved, header, &history)
+    }
+
+    fn announce_in(
+        &self,
+        approved: ApprovedProposal,
+        header: Header,
+        history: &HistoryPeaks,
+    ) -> EpochChangeProof {
+        let change =
+            EpochChange::new(&self.chain, epoch_of(header.slot) as u32, header.height, approved, history);
+        let header = Header { slices: 1, register: change.hash(&self.chain.id()), ..header };
         let proof = FinalityProof {
             header,
             descendants: Vec::new(),
@@ -128,6 +157,16 @@ impl TestChain {
         self.chain.extend(proof).expect("the proof is sound");
         self.chain.latest_epoch()
     }
+}
+
+/// Proves the block at `height` by its path, if a root of `chain` covers it. The `headers` begin at height 1.
+pub fn history_proof(chain: &Chain, headers: &[Header], height: Height) -> Option<FinalityProof> {
+    let (header, (epoch, root)) = (headers[height as usize - 1], chain.history_root_over(height)?);
+    let leaves =
+        headers[..root.blocks as usize].iter().map(|it| crate::history_leaf(&it.id(&chain.id()).hash));
+    let path = crate::merkle::Tree::new(&Vec::from_iter(leaves)).path(height as usize - 1);
+    let finality = Finality::History(HistoryPath { block: header.id(&chain.id()), epoch, path });
+    Some(FinalityProof { header, descendants: Vec::new(), finality })
 }
 
 /// The entry of a [`TestChain`]'s validator.

@@ -13,7 +13,7 @@ use tidewater_store::{Limits, Opened};
 use tokio::sync::{Semaphore, mpsc, oneshot};
 
 use crate::core::{Core, History, Input, keep_epochs};
-use crate::handle::{BALANCE_PROOFS_AT_ONCE, Handle};
+use crate::handle::{BALANCE_PROOFS_AT_ONCE, Handle, PATHS_AT_ONCE};
 use crate::index::Index;
 use crate::sources::{self, Sources};
 use crate::{beginning, bootstrap};
@@ -129,6 +129,7 @@ impl Follower {
             validators,
             balance_turns,
             disk_work: core.disk_work.clone(),
+            path_turns: Semaphore::new(PATHS_AT_ONCE),
             damage_turn: Semaphore::new(1).into(),
             index,
             progress: progress.clone(),

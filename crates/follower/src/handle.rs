@@ -5,7 +5,7 @@ use std::sync::Arc;
 use futures_util::future::BoxFuture;
 use tidewater_api::{Account, Code, Health, Phase, Problem, Status};
 use tidewater_archive::{Answer, Question};
-use tidewater_chain::{Address, BalanceProof, Batch, BlockId, Height, TransferId, epoch_of};
+use tidewater_chain::{Address, BalanceProof, Batch, BlockId, Height, HistoryPath, TransferId, epoch_of};
 use tidewater_client::Client;
 use tidewater_server::{Asked, Backend, Mentions, NEAR_TIP_SLOTS, PATIENCE, Progress, Scrape, explain};
 use tidewater_store::Archive;
@@ -25,6 +25,9 @@ pub(crate) const BALANCE_PROOFS_AT_ONCE: usize = 4;
 /// A source's latest snapshot is an interval or two old. Any older one has as good a proof, and a liar has them all.
 const MAX_SNAPSHOT_INTERVALS: Height = 3;
 
+/// The most paths of history that it asks its sources for at once. Each that comes serves many blocks.
+pub(crate) const PATHS_AT_ONCE: usize = 16;
+
 pub(crate) struct Handle {
     pub(crate) inbox: mpsc::Sender<Input>,
     pub(crate) disk_work: Arc<DiskWork>,
@@ -34,6 +37,8 @@ pub(crate) struct Handle {
     /// Asks the same sources for what only validators have.
     pub(crate) validators: Client,
     pub(crate) balance_turns: Semaphore,
+    /// These also end a question that goes round followers which name each other.
+    pub(crate) path_turns: Semaphore,
     /// One report of damage at a time. Each can cost the core a search of the log, and the mended block would wait behind all.
     pub(crate) damage_turn: Arc<Semaphore>,
     pub(crate) index: Arc<Index>,
@@ -111,6 +116,7 @@ impl Handle {
             unheard: false,
             pending: pending as u64,
             stall: None,
+            lacks_history: false,
             lacks_log: false,
             lacks_trusted_epoch: false,
             awaited_epoch: None,
@@ -252,6 +258,13 @@ impl Backend for Handle {
             let (reply, answer) = oneshot::channel();
             drop(self.recalls.try_send((question, reply)));
             Ok(answer.await.unwrap_or(Answer::Busy))
+        })
+    }
+
+    fn recall_path(&self, height: Height, block: BlockId) -> BoxFuture<'_, Option<HistoryPath>> {
+        Box::pin(async move {
+            let _turn = self.path_turns.try_acquire().ok()?;
+            timeout(PATIENCE / 2, self.sources.history_path(height, block)).await.ok()?
         })
     }
 

@@ -8,7 +8,7 @@ use futures_util::future::BoxFuture;
 use tidewater_api::{Account, Code, Health, Problem, Seen, Status};
 use tidewater_archive::{Answer, Question};
 use tidewater_chain::{
-    Address, ApprovedProposal, BalanceProof, Batch, BlockId, Height, TransferId, ValidatorId,
+    Address, ApprovedProposal, BalanceProof, Batch, BlockId, Height, HistoryPath, TransferId, ValidatorId,
 };
 use tidewater_snapshot::Certified;
 use tidewater_store::Error;
@@ -91,6 +91,11 @@ pub trait Backend: Send + Sync {
     /// The same without any use of the disk, and for any final block.
     fn recall_from_peers(&self, question: Question) -> Asked<'_, Answer> {
         self.recall(question)
+    }
+
+    /// Another node's path of history for the final `block` at `height`, which has been verified.
+    fn recall_path(&self, _height: Height, _block: BlockId) -> BoxFuture<'_, Option<HistoryPath>> {
+        Box::pin(async { None })
     }
 
     /// If it is behind, the greatest height that the last block can have which it knows to be final.

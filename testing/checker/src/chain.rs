@@ -7,7 +7,9 @@ use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use anyhow::Result;
 use rayon::prelude::*;
 
-use crate::format::{Address, Epochs, Hash, Header, Transfer, first_forgery, merkle_root, register_root};
+use crate::format::{
+    Address, Epochs, Hash, Header, Transfer, epoch_of, first_forgery, merkle_root, register_root,
+};
 use crate::ledger::Ledger;
 use crate::record::{Answer, BlockEntry, Entries, Position, Record};
 use crate::report::{Findings, Rule};
@@ -130,6 +132,10 @@ impl Chain {
                 parameters.protocol
             );
             findings.violate(Rule::MoneyAddsUp, why);
+        }
+        let announced = header.announces().and_then(|_| epochs.roots.get(&(epoch_of(header.slot) + 1)));
+        if announced.is_some_and(|root| !root.is_over(&self.headers[1..], id)) {
+            findings.violate(Rule::OneChain, format!("height {height} announces a root of another history"));
         }
         if transfers.len() > parameters.block_transfers as usize {
             findings

@@ -12,8 +12,8 @@ use std::sync::Arc;
 use rand::Rng;
 use tidewater_chain::{
     Batch, Block, BlockId, Body, Certificate, Chain, EpochRecord, Evidence, Finality, Hash, Header, Height,
-    Manifest, PartId, Reached, Record, Recovered, SignedVote, SigningState, Slot, TRANSFER_BYTES, epoch_of,
-    first_of_epoch,
+    HistoryPeaks, Manifest, PartId, Reached, Record, Recovered, SignedVote, SigningState, Slot,
+    TRANSFER_BYTES, epoch_of, first_of_epoch,
 };
 use tidewater_ledger::{Ledger, Snapshot};
 use tidewater_snapshot::{Image, restore};
@@ -47,6 +47,7 @@ pub(super) enum Entry {
     Revocation,
     /// The store keeps these twice, in files of their own, so no damage touches them.
     Epoch(EpochRecord),
+    History(HistoryPeaks),
     DroppedBelow(Height),
     /// The chain goes on from this snapshot, which is kept as pages.
     Leap(Arc<(Manifest, Vec<Vec<u8>>)>),
@@ -292,6 +293,7 @@ impl Disk {
             Record::LastingFence(slot) => Entry::LastingFence(slot),
             Record::Trust | Record::ChangesKnown(_) => return Ok(()),
             Record::Epoch(record) => Entry::Epoch(record),
+            Record::History(peaks) => Entry::History(peaks),
             Record::Revocation => Entry::Revocation,
             Record::Evidence(evidence) => {
                 self.evidence.push(evidence);
@@ -534,6 +536,19 @@ impl Disk {
         reached
     }
 
+    /// The peaks at the tip: from the latest that peers have given, or else from the genesis, if it has had every block since.
+    fn history(&self) -> Option<HistoryPeaks> {
+        let given = self.log.iter().rev().find_map(|entry| match entry {
+            Entry::History(peaks) if peaks.blocks() <= self.height() => Some(peaks.clone()),
+            _ => None,
+        });
+        let mut peaks = given.unwrap_or_default();
+        for height in peaks.blocks() + 1..=self.height() {
+            peaks.push(&self.final_at(height).or(self.earlier.get(&height))?.block.id().hash);
+        }
+        Some(peaks)
+    }
+
     /// Whether a restart would know that the epoch before that of `slot` has ended.
     pub(super) fn has_begun_epoch_of(&self, slot: Slot) -> bool {
         let ends = |entry: &Entry| match entry {
@@ -555,6 +570,7 @@ impl Disk {
         let mut recovered = Recovered {
             fence: self.fence(),
             epochs: self.epochs(),
+            history: self.history(),
             reached: self.reached().before(tip),
             upgradable: upgradable.map(|it| *it.block.header()).collect(),
             finality: self.finals.last().and_then(|tip| tip.finality.clone()),

@@ -4,8 +4,8 @@ use rand::Rng;
 use rand::seq::IteratorRandom;
 use tidewater_chain::testing::TestChain;
 use tidewater_chain::{
-    BlockKind, Change, EpochChangeProof, EpochNumber, EpochRecord, Member, Parameter, Proposal, Record,
-    SignedVote, ValidatorId, Vote, epoch_of,
+    BlockKind, Change, EpochChangeProof, EpochNumber, EpochRecord, Header, HistoryPeaks, Member, Parameter,
+    Proposal, Record, SignedVote, ValidatorId, Vote, epoch_of,
 };
 use tidewater_validator::{Event, Message};
 
@@ -154,10 +154,25 @@ impl World<'_> {
             }
             Record::Final { block, .. } => {
                 chain.on_final(block.header());
+                self.check_root_of_history(block.header())?;
                 self.reach(epoch_of(block.id().slot) as EpochNumber, Moment::Begun);
             }
             _ => {}
         }
+        Ok(())
+    }
+
+    fn check_root_of_history(&mut self, header: &Header) -> Verdict {
+        let root = self.cluster.chain.history_root(epoch_of(header.slot) as EpochNumber + 1);
+        let Some(root) = root.filter(|_| matches!(header.kind(), BlockKind::Reconfiguration(_))) else {
+            return Ok(());
+        };
+        let mut history = HistoryPeaks::default();
+        let earlier =
+            self.oracle.blocks().iter().filter(|it| (1..header.height).contains(&it.header().height));
+        earlier.for_each(|it| history.push(&it.id().hash));
+        require!(root == history.root(), "one history", "{root:?} in {header:?}");
+        self.oracle.paths.reach("epoch: a change has a root of history");
         Ok(())
     }
 

@@ -18,7 +18,7 @@ pub(crate) static THREE: LazyLock<TestChain> = LazyLock::new(|| {
     let test = TestChain::new(&STAKES);
     test.chain.extend(test.announce(test.approve(first_proposal()), 9, 7)).unwrap();
     let approved = test.approve(test.propose(vec![Change::Set(Parameter::BlockTransfers(50_000))]));
-    let change = EpochChange::new(&test.chain, 1, 1_200, approved);
+    let change = EpochChange::new(&test.chain, 1, 1_200, approved, &HistoryPeaks::default());
     let header = header(EPOCH + 1_160, ENDS[1]).suffix(
         &test.chain.id(),
         EPOCH + 1_161,
@@ -335,7 +335,13 @@ fn once_every_id_has_been_used_new_keys_take_the_longest_free() {
         let sum = Aggregate { signers: [ValidatorIndex(0)].into_iter().collect(), signature };
         let (latest, approved) =
             (test.chain.latest_epoch(), ApprovedProposal { proposal, present: sum.clone(), coming: sum });
-        let change = EpochChange::new(&test.chain, latest.number, latest.first_height + 1, approved);
+        let change = EpochChange::new(
+            &test.chain,
+            latest.number,
+            latest.first_height + 1,
+            approved,
+            &HistoryPeaks::default(),
+        );
         let header = Header {
             register: change.hash(&test.chain.id()),
             ..header(latest.first_slot(), latest.first_height + 1)

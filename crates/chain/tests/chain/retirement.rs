@@ -55,7 +55,8 @@ struct Replaced {
 
 impl Replaced {
     fn new() -> Self {
-        let test = TestChain::new(&[100; 4]);
+        let mut test = TestChain::new(&[100; 4]);
+        test.chain = Chain::new(Genesis { protocol: 3, ..test.chain.genesis().clone() }).unwrap().into();
         let (id, mut parent) = (test.chain.id(), Header::GENESIS);
         let headers = Vec::from_iter((1..=5).map(|slot| {
             parent = *Block::seal(&id, slot, &parent, 1, Body::default()).header();
@@ -63,14 +64,9 @@ impl Replaced {
         }));
         let tree =
             merkle::Tree::new(&Vec::from_iter(headers.iter().map(|it| history_leaf(&it.id(&id).hash))));
-        let changes = [vec![UPGRADE], set_stakes(&[(0, 0), (1, 0), (2, 0)])].concat();
-        let mut change = EpochChange::new(&test.chain, 0, 6, test.approve(test.propose(changes)));
-        change.history = Some(HistoryRoot { blocks: 5, root: tree.root() });
-        let header = Header { slot: 6, height: 6, slices: 1, register: change.hash(&id), ..Header::GENESIS };
-        let this = Self { test, headers, tree };
-        let block = Announcement::Reconfiguration(this.signed(header));
-        this.test.chain.extend(EpochChangeProof { change, block }).unwrap();
-        this
+        let approved = test.approve(test.propose(set_stakes(&[(0, 0), (1, 0), (2, 0)])));
+        test.chain.extend(test.announce_over(approved, 6, &headers)).unwrap();
+        Self { test, headers, tree }
     }
 
     fn signed(&self, header: Header) -> FinalityProof {

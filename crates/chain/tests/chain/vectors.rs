@@ -109,7 +109,7 @@ fn reason(error: &impl std::fmt::Debug) -> String {
     words.rfind(|word| word.starts_with(char::is_uppercase)).unwrap().to_owned()
 }
 
-fn judged<T>(name: &str, input: Value, verdict: Result<T, impl std::fmt::Debug>) -> Value {
+pub(crate) fn judged<T>(name: &str, input: Value, verdict: Result<T, impl std::fmt::Debug>) -> Value {
     match verdict {
         Ok(_) => json!({ "name": name, "valid": true, "input": input }),
         Err(error) => json!({ "name": name, "valid": false, "input": input, "error": reason(&error) }),
@@ -261,7 +261,7 @@ fn later_protocols() -> Value {
 }
 
 /// One case to a line, so that a change shows as the cases that it touches.
-fn render(sections: &[(&str, Value)]) -> String {
+pub(crate) fn render(sections: &[(&str, Value)]) -> String {
     let section = |(name, value): &(&str, Value)| match value.as_array() {
         Some(rows) => {
             let rows: Vec<_> = rows.iter().map(|row| format!("    {row}")).collect();

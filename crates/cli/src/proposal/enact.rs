@@ -63,6 +63,7 @@ impl Enact {
                 super::upgraded::check(chain, &preview, &self.connection.api.endpoints).await?;
                 super::indexes::check(chain, &preview, &self.connection.api.endpoints).await?;
             }
+            super::history::warn(chain, &preview, &self.connection.api.endpoints, out).await;
             if self.dry_run {
                 return out
                     .show(&format!("{standing}\nIt can be enacted."), &json!({ "approved": approved }));

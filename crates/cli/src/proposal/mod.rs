@@ -3,6 +3,7 @@
 mod approve;
 mod consent;
 mod enact;
+mod history;
 mod indexes;
 mod propose;
 mod summary;

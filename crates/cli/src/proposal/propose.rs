@@ -47,6 +47,11 @@ pub(crate) struct Propose {
     /// Move the chain to this version of the protocol. Upgrade every client, follower and validator first
     #[arg(long, value_name = "VERSION")]
     protocol: Option<u16>,
+    // Off by default, for any other change commits to the history too. Turn it on after the upgrade to protocol 3, and after a change
+    // that retires a committee. It has nothing to measure. See journal/root-of-history.md.
+    /// Change nothing else, and only commit to all blocks so far, so that receipts of retired keys can be renewed with a short path
+    #[arg(long)]
+    history_root: bool,
     /// The last height at which it can be enacted [default: a week's blocks from now]
     #[arg(long, value_name = "HEIGHT")]
     expires: Option<Height>,
@@ -96,6 +101,15 @@ impl Propose {
         let needs_cap = money.max_accounts.is_none() && (issuer.is_some() || self.least_balance.is_some());
         changes.extend(self.rules.settings(issuer, needs_cap)?.into_iter().map(Change::Set));
         changes.extend(self.least_balance.map(Parameter::LeastBalance).map(Change::Set));
+        if self.history_root {
+            ensure!(
+                rules.commits_to_history(),
+                "a root of history needs protocol 3; enact `tidewater propose --protocol 3` first"
+            );
+            if changes.is_empty() && self.protocol.is_none_or(|it| it == rules.protocol) {
+                return Ok(vec![Change::Set(Parameter::Protocol(rules.protocol))]);
+            }
+        }
         // An upgrade shuts out old clients, so it rides on another change only where that needs it.
         let unasked = if changes.is_empty() { PROTOCOL } else { rules.protocol.max(2) };
         let protocol = Some(self.protocol.unwrap_or(unasked)).filter(|&it| it != rules.protocol);

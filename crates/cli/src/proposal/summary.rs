@@ -91,8 +91,11 @@ fn describe(change: &Change, Preview { present, coming, money, .. }: &Preview, e
                 format!("Change the stake of {name:?} from {was} to {}.", share(stake, coming))
             }
         },
+        Change::Set(Parameter::Protocol(version)) if version == now.protocol && now.commits_to_history() => {
+            format!("Keep protocol {version}, and commit to the history of all blocks so far.")
+        }
         Change::Set(Parameter::Protocol(version)) => format!(
-            "Change the protocol from version {} to {version}. A validator, follower or client that has not been upgraded stops there.",
+            "Change the protocol from version {} to {version}. A validator, follower or client that has not been upgraded stops there. Later changes wait until `tidewater status` shows that validators have the history of blocks.",
             now.protocol
         ),
         Change::Set(Parameter::BlockTransfers(limit)) => format!(

@@ -336,6 +336,7 @@ async fn status(State(conduct): State<Conduct>) -> Json<Status> {
         unheard: false,
         pending: 0,
         stall: None,
+        lacks_history: false,
         lacks_log: false,
         lacks_trusted_epoch: false,
         awaited_epoch: None,

@@ -5,7 +5,7 @@ use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result};
 use tidewater_archive::{self as archive, Answer, Archivist, Outlook, Output, Question, Setup, Stock};
-use tidewater_chain::{BlockId, Height, Priority, Recipients, ValidatorId};
+use tidewater_chain::{BlockId, Header, Height, Priority, Recipients, ValidatorId};
 use tidewater_ledger::FairQueue;
 use tidewater_store::Room;
 use tidewater_validator::{Event, Message, Time};
@@ -23,6 +23,12 @@ pub(super) const MESSAGES_PER_TURN: usize = 512;
 const MAX_QUESTIONS: usize = 64;
 /// A chain that damage has cut short, and that stands for this long, may be waiting for a block that nobody has whole.
 const CUT_OFF_PATIENCE: Duration = Duration::from_millis(500);
+
+/// The tree of history is filled in for so long at a time, with such pauses. That is a fifth of the thread at most.
+const HISTORY_WORK: Duration = Duration::from_millis(10);
+const HISTORY_PAUSE: Duration = Duration::from_millis(40);
+/// The core is told its peaks this often.
+const HISTORY_REPORT_INTERVAL: Duration = Duration::from_secs(1);
 
 /// Something that the operator wants done.
 type Errand = Box<dyn FnOnce(&mut Archivist, &Holdings) + Send>;
@@ -109,7 +115,7 @@ impl Archiver {
         let started = Instant::now();
         let mut worker =
             Worker { archivist, disk, wrap, replies: BTreeMap::new(), tickets: 0, out: Vec::new() };
-        let mut standing = (0, started);
+        let (mut standing, mut next_fill, mut next_report) = ((0, started), started, started);
         loop {
             let (mut messages, mut questions, mut damaged, mut errand) = (Vec::new(), Vec::new(), None, None);
             let take = |queues: &mut Queues| {
@@ -118,7 +124,7 @@ impl Archiver {
                 (damaged, errand) = (queues.damaged.take(), queues.errand.take());
                 !messages.is_empty() || !questions.is_empty() || damaged.is_some() || errand.is_some()
             };
-            let deadline = started + worker.archivist.deadline().since_start();
+            let deadline = next_fill.min(started + worker.archivist.deadline().since_start());
             if !self.queues.take_until(deadline, take) {
                 return Ok(());
             }
@@ -130,6 +136,15 @@ impl Archiver {
             questions.into_iter().for_each(|(question, reply)| worker.ask(now(), question, reply));
             damaged.inspect(|&block| worker.mend(now(), block));
             worker.look_for_damage(now(), &mut standing);
+            if Instant::now() >= next_fill {
+                let is_busy = worker.fill_history(now());
+                next_fill = Instant::now() + if is_busy { HISTORY_PAUSE } else { HISTORY_REPORT_INTERVAL };
+            }
+            if Instant::now() >= next_report {
+                next_report = Instant::now() + HISTORY_REPORT_INTERVAL;
+                let Handle { archive, inbox, .. } = worker.disk.node;
+                archive.history_peaks().into_iter().for_each(|peaks| inbox.report(Event::History(peaks)));
+            }
             errand.into_iter().for_each(|errand| errand(&mut worker.archivist, &worker.disk));
             if worker.archivist.deadline() <= now() {
                 let outlook = self.outlook();
@@ -196,6 +211,19 @@ impl Worker<'_> {
         {
             self.archivist.piece_together(now, header);
         }
+    }
+
+    /// Says whether it has more to do, or awaits headers.
+    fn fill_history(&mut self, now: Time) -> bool {
+        let (archive, mut headers, mut is_waiting) = (&self.disk.node.archive, Vec::<Header>::new(), false);
+        let has_more = archive.fill_history(HISTORY_WORK, |height| {
+            if headers.iter().all(|it| it.height != height) {
+                headers = self.archivist.fetch_headers(now, &mut self.disk, height, &mut self.out);
+                is_waiting = headers.is_empty();
+            }
+            headers.iter().find(|it| it.height == height).copied()
+        });
+        has_more || is_waiting
     }
 
     fn obey(&mut self) {

@@ -53,6 +53,7 @@ pub(super) fn describe(
             slot: stall.slot,
             first_round: stall.first_round.into_iter().map(tally).collect(),
         }),
+        lacks_history: status.lacks_history,
         lacks_log: status.lacks_log,
         lacks_trusted_epoch: status.lacks_trusted_epoch,
         awaited_epoch: status.awaited_epoch,

@@ -53,7 +53,8 @@ impl Form {
 
 /// A final block, with its proof and all its transfers.
 ///
-/// `Accept: application/octet-stream` gives a compact binary form.
+/// `Accept: application/octet-stream` gives a compact binary form. That is for those who store blocks, so its proofs are never
+/// renewed.
 #[utoipa::path(get, path = "/v1/blocks/{height}", tag = "chain",
     params(("height" = u64, Path, minimum = 1), BlockQuery, MinHeightQuery),
     responses((status = 200, description = "The block",
@@ -112,14 +113,24 @@ pub(super) async fn follow(
 }
 
 async fn read(api: &Api, height: Height, form: Form) -> Result<Bytes, Problem> {
+    let renewed = match !form.binary && api.node.is_renewable(height) {
+        true => api.node.history_proof(api.node.header(height).await?).await.ok(),
+        false => None,
+    };
     if !form.transfers {
-        let bytes = api.room.hold(form.write(api.node.proof(height).await?, None), None)?;
+        let proof = match renewed {
+            Some(proof) => proof,
+            None => api.node.proof(height).await?,
+        };
+        let bytes = api.room.hold(form.write(proof, None), None)?;
         api.proofs_upload.wait_to_send(bytes.len()).await;
         return Ok(bytes);
     }
     let write = async {
         let (room, reserved) = (api.room.clone(), api.room.reserve_for_block(&api.node.chain).await?);
-        Ok(move |block: Arc<Block>, proof| room.hold(form.write(proof, Some(&block)), Some(reserved)))
+        Ok(move |block: Arc<Block>, proof| {
+            room.hold(form.write(renewed.unwrap_or(proof), Some(&block)), Some(reserved))
+        })
     };
     let bytes = api.node.read_block(height, write).await??;
     api.upload.wait_to_send(bytes.len()).await;

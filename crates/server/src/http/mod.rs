@@ -14,6 +14,7 @@ mod event_source;
 mod excerpts;
 mod failure;
 mod freshness;
+mod history;
 mod info;
 mod lanes;
 mod lines;
@@ -154,6 +155,7 @@ fn router(node: Arc<Service>, desk: Desk, room: Room) -> Router {
         .route_layer(middleware::from_fn_with_state(api.clone(), within_room))
         .routes(routes!(blocks::block))
         .routes(routes!(blocks::follow))
+        .routes(routes!(history::history))
         .route_layer(middleware::from_fn_with_state(api.clone(), also_when_behind));
     // Events say only what happens from now on, so they cannot trail a receipt.
     let live = OpenApiRouter::new()
@@ -199,7 +201,8 @@ async fn while_serving(State(api): Shared, request: Request, next: Next) -> Repl
 async fn also_when_behind(State(api): Shared, request: Request, next: Next) -> Reply<Response> {
     let serving = api.node.check_serving();
     // A block that is asked for by its height says nothing of how far the chain has come.
-    if api.node.has_lost_disk() && !request.uri().path().starts_with("/v1/blocks/") {
+    let is_by_height = ["/v1/blocks/", "/v1/history/"].iter().any(|it| request.uri().path().starts_with(it));
+    if api.node.has_lost_disk() && !is_by_height {
         serving?;
     }
     let response = next.run(request).await;

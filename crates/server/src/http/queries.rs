@@ -79,11 +79,15 @@ pub(super) async fn slot(
     let found = api.node.read_held(announced, move |archive| {
         archive.height_from_slot(slot)?.map(|height| Ok((height, archive.proof(height)?))).transpose()
     });
-    let mut proof = match found.await? {
+    let proof = match found.await? {
         // It is decided, and its certificates cannot be read. Those of a later block may just not be written yet.
         Ok(Some((height, None))) if height <= announced => return Err(Code::Unavailable.into()),
         Ok(found) => found.and_then(|(_, proof)| proof),
         Err(_) => Some(api.node.recall_proof(Question::Slot(slot)).await?),
+    };
+    let mut proof = match proof {
+        Some(proof) => Some(api.node.renew(proof).await),
+        None => None,
     };
     if let Some(proof) = &mut proof {
         form.abridge(proof);

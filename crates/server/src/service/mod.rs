@@ -1,6 +1,7 @@
 //! All that the API may read and do, and whether it is current enough to answer.
 
 mod freshness;
+mod history;
 mod pulse;
 mod reads;
 mod receipts;

@@ -110,13 +110,21 @@ impl Service {
         question: Question,
     ) -> Result<Option<(Arc<Block>, FinalityProof)>, Problem> {
         match self.recall(question).await?.0 {
-            Answer::Block(block, proof) => Ok(Some((block, proof))),
+            Answer::Block(block, proof) => Ok(Some((block, self.renew(proof).await))),
             Answer::Absent => Ok(None),
             other => Err(refusal(&other)),
         }
     }
 
-    /// The proof of the final block at `height`.
+    /// The header of the final block at `height`.
+    pub(crate) async fn header(&self, height: Height) -> Result<Header, Problem> {
+        match self.read_held(height, move |archive| archive.header(height)).await {
+            Ok(Ok(Some(header))) => Ok(header),
+            _ => Ok(self.proof(height).await?.header),
+        }
+    }
+
+    /// The proof of the final block at `height`, as it is stored.
     pub(crate) async fn proof(&self, height: Height) -> Result<FinalityProof, Problem> {
         if !self.is_in_doubt(height) {
             return self.own_proof(height).await;

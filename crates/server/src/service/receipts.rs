@@ -53,8 +53,8 @@ impl Service {
                 let Some(section) = archive.section(height, place)? else { return Ok(None) };
                 Ok(archive.proof(height)?.map(|proof| (Proven::Section(section), Arc::new(proof))))
             });
-            if let Ok(Some(found)) = read.await? {
-                return Ok(found);
+            if let Ok(Some((section, proof))) = read.await? {
+                return Ok((section, self.renew_shared(proof).await));
             }
         }
         let (block, proof) = self.proven_block(height).await?;
@@ -67,9 +67,10 @@ impl Service {
         &self,
         height: Height,
     ) -> Result<(Arc<Block>, Arc<FinalityProof>), Problem> {
-        match self.archive.cached(height) {
-            Some(block) => Ok((block, self.proof(height).await?.into())),
-            None => self.read_block(height, async { Ok(|block, proof| (block, Arc::new(proof))) }).await,
-        }
+        let (block, proof) = match self.archive.cached(height) {
+            Some(block) => (block, self.proof(height).await?),
+            None => self.read_block(height, async { Ok(|block, proof| (block, proof)) }).await?,
+        };
+        Ok((block, self.renew(proof).await.into()))
     }
 }

@@ -20,6 +20,9 @@ const FIRST_REST: Duration = Duration::from_secs(5);
 /// A block that is not mended in this long waits for the next round.
 const MENDING_PATIENCE: Duration = Duration::from_secs(10);
 
+/// The tree of history is filled in for so long at a time.
+const HISTORY_WORK: Duration = Duration::from_millis(10);
+
 pub(crate) struct Upkeep {
     pub(crate) node: Arc<Service>,
     /// Where it waits for the disk.
@@ -33,7 +36,7 @@ fn pause(since: Instant) -> Duration {
 
 impl Upkeep {
     pub(crate) async fn run(self) {
-        tokio::join!(self.scrub(), self.mend_for_the_index(), self.node.watch_writes());
+        tokio::join!(self.scrub(), self.mend_for_the_index(), self.fill_history(), self.node.watch_writes());
     }
 
     /// `None` once the node is stopping.
@@ -58,6 +61,15 @@ impl Upkeep {
             self.mend(blocks);
             sleep(pause(since)).await;
         }
+    }
+
+    /// A follower has only its log to do that from. A validator's archivist has more, and does it there.
+    async fn fill_history(&self) -> Option<()> {
+        while self.node.backend.is_follower() {
+            let has_more = self.read(|archive| archive.fill_history(HISTORY_WORK, |_| None)).await?;
+            sleep(if has_more { 4 * HISTORY_WORK } else { FIRST_REST }).await;
+        }
+        None
     }
 
     async fn scrub(&self) -> Option<()> {

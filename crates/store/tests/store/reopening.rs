@@ -20,7 +20,10 @@ fn a_revocation_holds_until_the_next_fence() {
 fn a_reopened_store_has_the_chain_and_what_lies_beyond_it() {
     let world = World::new(7, 5);
     let mut store = world.open();
-    assert_eq!(store.recovered, Recovered { fence: Some(0), ..Recovered::default() });
+    assert_eq!(
+        store.recovered,
+        Recovered { fence: Some(0), history: Some(world.peaks(0)), ..Recovered::default() }
+    );
     world.advance(&mut store, 5);
     let [old, new] = [9, 11].map(|slot| certificate(Claim::Skip(slot)));
     append(&mut store, &[world.copy_of(7), world.copy_of(6), world.copy_of(6)].concat());
@@ -36,6 +39,7 @@ fn a_reopened_store_has_the_chain_and_what_lies_beyond_it() {
         may_regain_fence: false,
         may_lack_change: false,
         outside: Default::default(),
+        history: Some(world.peaks(5)),
         epochs: Vec::new(),
         unreached: None,
         is_anchored: false,

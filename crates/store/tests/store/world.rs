@@ -115,6 +115,12 @@ impl World {
         if height == 0 { Header::GENESIS } else { *self.block(height).header() }
     }
 
+    pub(crate) fn peaks(&self, blocks: Height) -> HistoryPeaks {
+        let mut peaks = HistoryPeaks::default();
+        (1..=blocks).for_each(|height| peaks.push(&self.block(height).id().hash));
+        peaks
+    }
+
     pub(crate) fn vote(&self, height: Height) -> SignedVote {
         SignedVote { vote: Vote::Notar(self.block(height).id()), signature: VoteSignature([9; 96]) }
     }

@@ -1,6 +1,6 @@
 //! Which kind of block may follow which, as an epoch nears its end. It all follows from a block's ancestors.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 use tidewater_chain::{
@@ -28,6 +28,8 @@ pub(crate) struct Announcements {
     announced: BTreeMap<BlockId, (Hash, Height)>,
     /// The blocks whose change we lack.
     awaited: BTreeMap<BlockId, Header>,
+    /// The executed reconfiguration blocks whose root of history is not ours, or that came while we had none.
+    pub(super) unchecked_roots: BTreeSet<BlockId>,
     /// The slot of the last executed block that is at its epoch's boundary height.
     boundary: Option<Slot>,
     /// The same under a change that is not final yet, until the ledger passes that slot.
@@ -41,6 +43,10 @@ impl Announcements {
 
     pub(crate) fn awaited(&self) -> impl Iterator<Item = &Header> {
         self.awaited.values()
+    }
+
+    pub(super) fn has_unchecked_root(&self, block: BlockId) -> bool {
+        self.unchecked_roots.contains(&block)
     }
 
     pub(crate) fn boundary(&self) -> Option<Slot> {
@@ -137,6 +143,7 @@ impl Announcements {
     pub(super) fn forget(&mut self, chain: &Chain, tip: &Header, wanted: impl Fn(BlockId) -> bool) {
         self.changes.retain(|_, change| change.may_yet_be_final(chain, tip));
         self.announced.retain(|block, _| block.slot > tip.slot);
+        self.unchecked_roots.retain(|block| block.slot > tip.slot);
         self.unproven_boundary.take_if(|slot| *slot <= tip.slot);
         self.awaited.retain(|&block, _| block.slot > tip.slot && wanted(block));
     }

@@ -4,8 +4,8 @@ use std::collections::{BTreeMap, VecDeque};
 use std::sync::Arc;
 
 use tidewater_chain::{
-    Batch, Block, BlockId, BlockKind, Claim, EpochChange, EpochRecord, Finality, Header, PartId, Record,
-    SliceHeader, Slot, Window,
+    Batch, Block, BlockId, BlockKind, Claim, EpochChange, EpochRecord, Finality, Header, HistoryPeaks,
+    PartId, Record, SliceHeader, Slot, Window,
 };
 use tidewater_ledger::{Ledger, Rejection};
 use tidewater_rotor::Contents;
@@ -13,6 +13,7 @@ use tidewater_votor::Votor;
 
 use super::Output;
 use super::held::{Held, Validation};
+use super::history::History;
 use super::incoming::{Incoming, Made, OwnSlice};
 use crate::context::Context;
 use crate::policy::blocks::{BEHIND_SLOTS, KEPT_SLOTS};
@@ -20,6 +21,8 @@ use crate::{Counter, Note, Source};
 
 pub(crate) struct Executor {
     ledger: Ledger,
+    /// It follows the ledger's tip.
+    pub(crate) history: History,
     /// The resolver says in it which blocks it wants.
     pub(super) held: Held,
     incoming: BTreeMap<Slot, Incoming>,
@@ -32,7 +35,8 @@ impl Executor {
     /// `logged` are the blocks above the ledger's tip that the log gave back. Their signatures are good.
     pub(super) fn new(cx: &mut Context, ledger: Ledger, logged: Vec<Arc<Block>>) -> Self {
         let (incoming, unlogged, outputs) = Default::default();
-        let mut executor = Self { held: Held::new(ledger.tip().slot), ledger, incoming, unlogged, outputs };
+        let (held, history) = (Held::new(ledger.tip().slot), History::at(ledger.tip().height));
+        let mut executor = Self { held, history, ledger, incoming, unlogged, outputs };
         for block in logged {
             executor.outputs.push_back(Output::Header { block: block.id(), parent: block.header().parent });
             executor.held.hold(block, Validation::Signed);
@@ -173,6 +177,9 @@ impl Executor {
     fn on_executed(&mut self, cx: &mut Context, block: &Block) {
         cx.effects.note(Note::Executed(block.id()));
         self.held.announcements.on_executed(&cx.chain, block.id(), block.header());
+        if self.has_unchecked_root(cx, block.header()) {
+            self.held.announcements.unchecked_roots.insert(block.id());
+        }
         self.outputs.push_back(Output::Executed { block: block.id(), parent: block.header().parent });
     }
 
@@ -221,6 +228,25 @@ impl Executor {
 
 /// Around a boundary.
 impl Executor {
+    /// The peaks of history up to the executed block `last`, which need not be final.
+    pub(crate) fn history_to(&self, mut last: BlockId) -> Option<HistoryPeaks> {
+        let (tip, mut above) = (self.ledger.tip(), Vec::new());
+        while last.slot > tip.slot {
+            above.push(last.hash);
+            last = self.held.header(last)?.parent;
+        }
+        let mut peaks = self.history.peaks_at(tip.height).filter(|_| last.slot == tip.slot)?;
+        above.iter().rev().for_each(|hash| peaks.push(hash));
+        Some(peaks)
+    }
+
+    /// Whether `header` announces a root of history that we cannot confirm to be that of its ancestors.
+    fn has_unchecked_root(&self, cx: &Context, header: &Header) -> bool {
+        let BlockKind::Reconfiguration(hash) = header.kind() else { return false };
+        let root = self.held.announcements.change(&cx.chain, hash).and_then(|it| it.history);
+        root.is_some() && root != self.history_to(header.parent).map(|it| it.root())
+    }
+
     /// Takes a change whose approvals are good. It is logged before any vote for a block that announces it.
     pub(crate) fn on_change(&mut self, cx: &mut Context, change: Arc<EpochChange>) {
         if self.held.announcements.add(change.hash(&cx.chain.id()), change.clone()) {
@@ -343,6 +369,7 @@ impl Executor {
     /// Makes `block` the ledger's tip, and forgets all up to it.
     pub(crate) fn finalize(&mut self, block: &Block) -> Result<(), Rejection> {
         self.ledger.finalize(block)?;
+        self.history.on_final(block.id().hash);
         self.held.advance(block.id());
         self.unlogged.retain(|it, _| it.slot > block.id().slot);
         Ok(())
@@ -352,6 +379,7 @@ impl Executor {
     pub(crate) fn leap(&mut self, cx: &Context, ledger: Ledger) {
         self.held.advance(ledger.tip().id(&cx.chain.id()));
         self.held.undo_executions();
+        self.history = History::at(ledger.tip().height);
         self.ledger = ledger;
     }
 

@@ -7,6 +7,7 @@ mod announcements;
 mod early;
 mod executor;
 mod held;
+mod history;
 mod incoming;
 mod receiver;
 mod relay;
@@ -26,6 +27,7 @@ pub(crate) use self::announcements::Successor;
 pub(crate) use self::early::Arrival;
 use self::executor::Executor;
 use self::held::Held;
+pub(crate) use self::history::HISTORY_REACH;
 use self::incoming::Incoming;
 pub(crate) use self::incoming::OwnSlice;
 use self::receiver::{Finding, Receiver};
@@ -90,6 +92,11 @@ impl Blocks {
         let receiver = Receiver::new(cx, committee, &cx.relays(committee), cx.chain.block_limit(first_slot));
         self.previous = Some((boundary, std::mem::replace(&mut self.receiver, receiver)));
         self.executor.repeat_executed(first_slot);
+    }
+
+    /// Whether we may be the first to vote for an executed block. If not it is valid all the same, and we follow others.
+    pub(crate) fn is_admissible(&self, block: BlockId) -> bool {
+        self.ledger().is_admissible(block) && !self.held().announcements.has_unchecked_root(block)
     }
 
     /// Whether `piece` is of the boundary block that is still awaited.

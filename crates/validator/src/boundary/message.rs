@@ -1,7 +1,7 @@
 //! What validators say to each other about epochs.
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use tidewater_chain::{EndProof, EpochNumber, Hash, read_short_bytes};
+use tidewater_chain::{EndProof, EpochNumber, Hash, Height, HistoryPeaks, read_short_bytes};
 
 /// Names something that may be longer than a datagram.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord, BorshSerialize, BorshDeserialize)]
@@ -14,7 +14,7 @@ pub enum Document {
     Proof(EpochNumber),
 }
 
-/// One datagram. None is sent on a chain that has had no proposal, but in answer to a lie.
+/// One datagram. Before protocol 3, none is sent on a chain that has had no proposal, but in answer to a lie.
 #[derive(Debug, Clone, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub enum EpochMessage {
     /// How far the sender has come. One who is further answers with what it lacks.
@@ -49,4 +49,8 @@ pub enum EpochMessage {
         #[borsh(deserialize_with = "read_short_bytes")]
         bytes: Vec<u8>,
     },
+    /// Asks for the peaks of history at a recent height. It is sent only once an epoch of protocol 3 is known.
+    WantPeaks(Height),
+    /// The answer, from one who has them.
+    Peaks(HistoryPeaks),
 }

@@ -4,14 +4,15 @@ mod check;
 mod download;
 mod lineage;
 mod message;
+mod peaks;
 
 use std::sync::Arc;
 use std::time::Duration;
 
 use rand::seq::IteratorRandom;
 use tidewater_chain::{
-    ApprovedProposal, BlockKind, Chain, EndProof, EpochChange, EpochNumber, EpochRecord, Hash, Header,
-    Height, Record, ValidatorId, epoch_of,
+    ApprovedProposal, BlockId, BlockKind, Chain, EndProof, EpochChange, EpochNumber, EpochRecord, Hash,
+    Header, Height, HistoryPeaks, Record, Slot, ValidatorId, epoch_of,
 };
 use tidewater_rotor::Budget;
 
@@ -20,6 +21,7 @@ use self::check::{Finding, Task};
 use self::download::Downloads;
 use self::lineage::Lineage;
 pub use self::message::{Document, EpochMessage};
+use self::peaks::PeaksQuery;
 use crate::context::Context;
 use crate::view::View;
 use crate::{Halt, Job, Message, Time};
@@ -63,6 +65,7 @@ pub(crate) struct Boundary {
     /// If there is a trusted hash.
     lineage: Option<Lineage>,
     downloads: Downloads,
+    peaks: Option<PeaksQuery>,
     to_one: Budget,
     to_all: Budget,
 }
@@ -77,23 +80,36 @@ impl Boundary {
             logged: EpochRecord::latest_proven(log),
             lineage: trusted.map(Lineage::of),
             downloads: Downloads::default(),
+            peaks: None,
             to_one: Budget::new(TO_ONE_PER_S),
             to_all: Budget::new(TO_ALL_PER_S),
         }
     }
 
     /// What we would announce as leader, in a child of `parent`.
-    pub(crate) fn change_after(&self, cx: &Context, parent: &Header) -> Option<EpochChange> {
+    pub(crate) fn change_after(&self, cx: &Context, view: View, parent: &Header) -> Option<EpochChange> {
         let held = self.proposal.as_ref().filter(|it| cx.now >= it.since + OFFER_INTERVAL)?;
-        held.change_in(&cx.chain, parent.slot + 1, parent.height + 1)
+        held.change_in(&cx.chain, view, parent.id(&cx.chain.id()), parent.slot + 1, parent.height + 1)
     }
 }
 
 impl Held {
-    fn change_in(&self, chain: &Chain, slot: u64, height: Height) -> Option<EpochChange> {
+    /// What a block in `slot` on `parent` would announce. There is nothing if that needs a root of history that we lack.
+    fn change_in(
+        &self,
+        chain: &Chain,
+        view: View,
+        parent: BlockId,
+        slot: Slot,
+        height: Height,
+    ) -> Option<EpochChange> {
         let (epoch, proposal) = (chain.epoch(epoch_of(slot))?, &self.approved.proposal);
-        let is_valid = proposal.previous == epoch.hash && height <= proposal.expires;
-        is_valid.then(|| EpochChange::new(chain, epoch.number, height, (*self.approved).clone()))
+        (proposal.previous == epoch.hash && height <= proposal.expires).then_some(())?;
+        let history = match epoch.rules.commits_to_history() {
+            true => view.blocks.executor.history_to(parent)?,
+            false => HistoryPeaks::default(),
+        };
+        Some(EpochChange::new(chain, epoch.number, height, (*self.approved).clone(), &history))
     }
 }
 
@@ -183,7 +199,14 @@ impl Boundary {
             EpochMessage::Offer(hash) if self.proposal.is_none() && ours == known => {
                 self.downloads.begin(cx, Document::Proposal(hash), from);
             }
-            EpochMessage::End(_) | EpochMessage::Offer(_) => {}
+            EpochMessage::WantPeaks(height) if self.may_send(cx.now, from) => {
+                let answer = view.blocks.executor.history.peaks_at(height).map(EpochMessage::Peaks);
+                self.send(cx, from, Vec::from_iter(answer.map(Message::Epoch)), HINT_COST);
+            }
+            EpochMessage::End(_)
+            | EpochMessage::Offer(_)
+            | EpochMessage::WantPeaks(_)
+            | EpochMessage::Peaks(_) => {}
             EpochMessage::Part { document, index, parts, bytes } => {
                 if let Some(bytes) = self.downloads.on_part(cx, (document, from), (index, parts), bytes) {
                     check(cx, from, Task::Fetched(document, bytes));
@@ -281,7 +304,10 @@ impl Boundary {
         if !self.downloads.lacks_source(cx, document) {
             return None;
         }
-        let ours = self.proposal.as_ref().and_then(|it| it.change_in(&cx.chain, header.slot, header.height));
+        let ours = self
+            .proposal
+            .as_ref()
+            .and_then(|it| it.change_in(&cx.chain, view, header.parent, header.slot, header.height));
         let ours = ours.filter(|it| it.hash(&cx.chain.id()) == header.register);
         let leader = Some(cx.chain.leader(header.slot))
             .filter(|&it| it != cx.me && !view.peers.is_banned(it) && !self.downloads.has_begun(document));
@@ -321,6 +347,30 @@ impl Boundary {
             }
             Document::Proof(number) => number > active(view),
         });
+    }
+
+    /// Asks for the peaks of history while we lack them. To be called on every tick. Only one who `is_current` asks, or the
+    /// members that it knows could have retired.
+    pub(crate) fn seek_peaks(&mut self, cx: &mut Context, view: View, is_current: bool) {
+        let is_wanted = is_current
+            && cx.chain.latest_epoch().rules.commits_to_history()
+            && !view.blocks.executor.history.is_known();
+        self.peaks.take_if(|it| !is_wanted || it.is_stale(view));
+        if is_wanted {
+            self.peaks.get_or_insert_with(|| PeaksQuery::new(view)).tick(cx, view);
+        }
+    }
+
+    /// Says whether these `peaks` are the true ones, and then logs them.
+    pub(crate) fn on_peaks(
+        &mut self,
+        cx: &mut Context,
+        view: View,
+        from: ValidatorId,
+        peaks: &HistoryPeaks,
+    ) -> bool {
+        let answered = self.peaks.take_if(|it| it.on_answer(view, from, peaks));
+        answered.inspect(|_| cx.effects.write(Record::History(peaks.clone()))).is_some()
     }
 
     fn ask_for_lineage(&mut self, cx: &mut Context, peer: ValidatorId, active: EpochNumber) {

@@ -123,6 +123,12 @@ impl Validator {
         {
             return;
         }
+        if let Message::Epoch(crate::EpochMessage::Peaks(peaks)) = message {
+            if self.boundary.on_peaks(&mut self.cx, view!(self), from, &peaks) {
+                self.blocks.executor.history.learn(peaks);
+            }
+            return;
+        }
         if let Message::Epoch(message) = message {
             return self.boundary.on_message(&mut self.cx, view!(self), from, message);
         }
@@ -298,7 +304,8 @@ impl Validator {
     /// As a leader who has just closed `parent`, announces the proposal that we hold in the second block of our window.
     pub(super) fn offer_change(&mut self, parent: &Header) {
         let (cx, slot) = (&mut self.cx, parent.slot + 1);
-        let Some(change) = self.boundary.change_after(cx, parent).filter(|_| slot % SLOTS_PER_WINDOW == 2)
+        let Some(change) =
+            self.boundary.change_after(cx, view!(self), parent).filter(|_| slot % SLOTS_PER_WINDOW == 2)
         else {
             return;
         };
@@ -387,6 +394,7 @@ impl Validator {
         }
         self.note_epochs();
         self.boundary.tick(&mut self.cx, view!(self));
+        self.boundary.seek_peaks(&mut self.cx, view!(self), self.lifecycle.phase() == crate::Phase::Voting);
         self.blocks.executor.forget_changes(&self.cx);
         if self.snapshots.take_lack_of_epoch() {
             let active = self.active_epoch();

@@ -104,7 +104,9 @@ fn check_one_round_is_kept(case: &Case) {
             at_us + timeline.limit_us < request.sent_us
                 && restart.is_none_or(|(restart_us, _)| restart_us < at_us)
         });
-        let kept = proof.descendants.is_empty() && matches!(proof.finality, Finality::OneRound(_));
+        // A path takes the place of a retired committee's certificates.
+        let kept = proof.descendants.is_empty()
+            && matches!(proof.finality, Finality::OneRound(_) | Finality::History(_));
         if held && !kept && record.is_honest(request.validator) {
             findings.violate(
                 Rule::OneRound,

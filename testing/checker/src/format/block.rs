@@ -123,7 +123,7 @@ pub(crate) fn register_root(transfers: &[Transfer], chain: &Hash) -> Hash {
     root((0..ids.len()).step_by(16).map(|start| hash(&[&[0], &page(start)])).collect())
 }
 
-fn root(mut level: Vec<Hash>) -> Hash {
+pub(super) fn root(mut level: Vec<Hash>) -> Hash {
     while level.len() > 1 {
         let pairs = level.par_chunks(2).with_min_len(256);
         level = pairs.map(|pair| node(&pair[0], pair.get(1).unwrap_or(&ZERO))).collect();

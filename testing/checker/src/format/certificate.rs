@@ -3,6 +3,7 @@
 use anyhow::{Result, bail, ensure};
 use serde::Deserialize;
 
+use super::history::HistoryPath;
 use super::{BlockId, Committee, Epochs, Header, Hex, list, message};
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Deserialize)]
@@ -150,6 +151,7 @@ impl Certificate {
 pub(crate) enum Finality {
     OneRound(Certificate),
     TwoRounds { notarization: Certificate, finalization: Certificate },
+    History(HistoryPath),
 }
 
 #[derive(Deserialize)]
@@ -165,6 +167,7 @@ impl Finality {
         let certificates = match self {
             Finality::OneRound(certificate) => vec![certificate],
             Finality::TwoRounds { notarization, finalization } => vec![notarization, finalization],
+            Finality::History(_) => Vec::new(),
         };
         let claims: Vec<Claim> = certificates.iter().map(|certificate| certificate.claim).collect();
         let certified = match claims[..] {
@@ -183,7 +186,14 @@ impl Proof {
 
     /// Checks all but the certificates' own validity, and returns those that must be valid too.
     pub(crate) fn rests_on(&self, epochs: &Epochs) -> Result<Vec<&Certificate>> {
-        let (chain, (certified, certificates)) = (&epochs.chain, self.finality.certifies()?);
+        let (certified, certificates) = match &self.finality {
+            Finality::History(path) => {
+                path.verify(self.descendants.last().unwrap_or(&self.header).height, epochs)?;
+                (path.block, Vec::new())
+            }
+            signed => signed.certifies()?,
+        };
+        let chain = &epochs.chain;
         let (mut reached, mut height) = (self.header.id(chain), self.header.height);
         for header in &self.descendants {
             ensure!(header.parent == reached, "BrokenChain");

@@ -1,11 +1,14 @@
 //! The chain's epochs: the genesis's, and each one that a proven change begins.
 
+use std::collections::BTreeMap;
+
 use anyhow::{Context, Result, ensure};
 use rayon::prelude::*;
 use serde::Deserialize;
 
 use super::committee::{Epoch, Validator};
 use super::genesis::{Accounts, Genesis};
+use super::history::HistoryRoot;
 use super::proposal::Approved;
 use super::{Committee, Finality, Hash, Header, Parameters, Proof, hash, message};
 
@@ -26,6 +29,7 @@ pub(crate) struct ChangeProof {
 struct Change {
     epoch: u32,
     boundary_height: u64,
+    history: Option<HistoryRoot>,
     approved: Approved,
 }
 
@@ -51,6 +55,8 @@ pub(crate) struct Epochs {
     pub accounts: Accounts,
     /// By number, from the genesis's.
     pub known: Vec<Epoch>,
+    /// The roots of history, by the epoch that their change begins.
+    pub roots: BTreeMap<usize, HistoryRoot>,
 }
 
 impl Epochs {
@@ -86,6 +92,7 @@ impl Epochs {
             start_ms: genesis.parameters.start_ms,
             accounts: genesis.accounts,
             known: vec![first],
+            roots: BTreeMap::new(),
         })
     }
 
@@ -130,10 +137,14 @@ impl Epochs {
 
     /// Checks `proof`, and adds its epoch if that is new.
     pub(crate) fn extend(&mut self, ChangeProof { change, block }: &ChangeProof) -> Result<()> {
-        let Change { epoch, boundary_height, ref approved } = *change;
+        let Change { epoch, boundary_height, history, ref approved } = *change;
         let ending =
             (epoch as usize).checked_sub(1).filter(|number| *number < self.known.len()).context("Gap")?;
-        let bytes = [&epoch.to_le_bytes()[..], &boundary_height.to_le_bytes(), &approved.bytes()].concat();
+        ensure!(history.is_some() == (self.known[ending].parameters.protocol >= 3), "WrongBlock");
+        let number = epoch | u32::from(history.is_some()) << 31;
+        let root = history.map(|it| [&it.blocks.to_le_bytes()[..], &it.root.0].concat()).unwrap_or_default();
+        let bytes =
+            [&number.to_le_bytes()[..], &boundary_height.to_le_bytes(), &root, &approved.bytes()].concat();
         let hash = hash(&[&message("change", &self.chain, &bytes)]);
         let fits = |header: &Header| epoch_of(header.slot) == ending && header.height <= boundary_height;
         let certificates = match block {
@@ -142,6 +153,7 @@ impl Epochs {
                 let announces = header.announces() == Some(hash)
                     && self.boundary_after(header.height) == Some(boundary_height);
                 ensure!(announces && proof.headers().all(fits), "WrongBlock");
+                proof.finality.certifies()?;
                 proof.rests_on(self)?
             }
             Announcement::Suffix { header, finality } => {
@@ -160,6 +172,7 @@ impl Epochs {
             Some(known) => ensure!(known.hash == hash, "Rival"),
             None => self.known.push(new),
         }
+        self.roots.extend(history.map(|root| (ending + 1, root)));
         Ok(())
     }
 }

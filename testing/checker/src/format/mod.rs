@@ -6,6 +6,7 @@ mod committee;
 mod epochs;
 mod evidence;
 mod genesis;
+mod history;
 mod parameters;
 mod proposal;
 mod snapshot;

@@ -150,3 +150,29 @@ fn later_protocols_are_read_while_their_version_of_proofs_is_known() {
         assert_eq!(read.map_err(|it| it.to_string()), expected, "{}", case["name"]);
     }
 }
+
+/// The checker judges a finished run, in which each committee's certificates were good in their time.
+#[test]
+fn roots_of_history_and_paths_to_them() {
+    let vectors: Value = serde_json::from_str(include_str!("../../../../docs/history-vectors.json")).unwrap();
+    let knowing = |count: usize| {
+        let mut epochs = Epochs::from_genesis(vectors["genesis"].to_string().as_bytes()).unwrap();
+        for case in &cases(&vectors["epochs"])[..count - 1] {
+            epochs.extend(&parse(&case["proof"])).unwrap();
+            assert_eq!(Hex(epochs.known.last().unwrap().hash), parse(&case["hash"]));
+        }
+        epochs
+    };
+    let (chain, mut headers) = (knowing(4).chain, Vec::new());
+    for case in cases(&vectors["blocks"]) {
+        headers.push(parse(&case["header"]));
+        let root = history::HistoryRoot { blocks: headers.len() as u64, root: parse(&case["root"]) };
+        assert!(root.is_over(&headers, &chain) && !root.is_over(&headers[1..], &chain));
+    }
+    judge(&vectors["changes"], |input| knowing(parse(&input["known"])).extend(&parse(&input["proof"])));
+    let timeless = cases(&vectors["proofs"]).iter().filter(|case| case["error"] != "Untied").cloned();
+    judge(&timeless.collect(), |input| {
+        let (epochs, proof) = (knowing(parse(&input["known"])), parse::<Proof>(&input["proof"]));
+        proof.rests_on(&epochs)?.iter().try_for_each(|certificate| certificate.verify(&epochs))
+    });
+}

@@ -398,6 +398,8 @@ impl Mangle for EpochMessage {
             Self::End(it) => it.mangle(dice),
             Self::Offer(hash) => hash.mangle(dice),
             Self::Want { document, from } => one_of!(dice; document, from),
+            Self::WantPeaks(height) => height.mangle(dice),
+            Self::Peaks(it) => mangle_bytes(it, dice),
             Self::Part { document, index, parts, bytes } => one_of!(dice; document, index, parts, bytes),
         }
     }

@@ -17,6 +17,7 @@ mod empty_disk;
 mod endless_snapshot;
 mod example_44;
 mod failing_seeds;
+mod false_history;
 mod forged_in_the_log;
 mod hasty_leavers;
 mod hidden_parent;

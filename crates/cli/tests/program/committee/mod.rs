@@ -2,6 +2,7 @@
 
 mod changes;
 mod faults;
+mod history;
 mod identities;
 mod leavers;
 mod operators;

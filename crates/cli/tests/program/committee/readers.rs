@@ -11,7 +11,7 @@ use crate::common::{Process, eventually};
 
 impl Chain {
     /// Starts a follower on the port of `id`, and waits until it serves.
-    fn follow(&self, id: u16, options: &str) -> Process {
+    pub(super) fn follow(&self, id: u16, options: &str) -> Process {
         let sources = self.api().replace("--api", "--sources");
         let command =
             format!("follow {sources} --data-dir f{id} --api 127.0.0.1:{} {options}", self.port(id));

@@ -1,0 +1,106 @@
+//! The root of history among real processes: from folders that have no tree, through the upgrade, to a committee of newcomers.
+
+use serde_json::Value;
+use tidewater_chain::{Finality, FinalityProof, ProofError, Receipt};
+
+use crate::chain::Chain;
+use crate::common::eventually;
+
+impl Chain {
+    fn answer(&self, id: u16, path: &str) -> Value {
+        serde_json::from_str(&self.get(id, path)).unwrap_or_default()
+    }
+
+    /// Waits until the answer has a path of history at `pointer`, and gives that proof.
+    #[track_caller]
+    fn path_in(&self, id: u16, route: &str, pointer: &str) -> FinalityProof {
+        let mut proof = None;
+        eventually(&format!("a path of history in {route} at node {id}"), || {
+            let found = self.answer(id, route).pointer(pointer).cloned();
+            proof = found.and_then(|it| serde_json::from_value::<FinalityProof>(it).ok());
+            proof.as_ref().is_some_and(|it| matches!(it.finality, Finality::History(_)))
+        });
+        proof.unwrap()
+    }
+
+    /// The chain for a reader who knows that its latest epoch has begun.
+    fn as_read(&self) -> tidewater_chain::Chain {
+        self.folder.ok(&format!("epochs --out epochs.copy {}", self.api()));
+        let chain = tidewater_chain::Chain::from_json(self.folder.read("genesis.json").as_bytes()).unwrap();
+        chain.read_epochs(&std::fs::read(self.folder.path("epochs.copy")).unwrap(), None).unwrap();
+        chain.on_begun(chain.latest_epoch().number);
+        chain
+    }
+}
+
+#[test]
+fn an_old_receipt_is_renewed_by_nodes_that_joined_from_snapshots_after_all_its_keys_have_left() {
+    let mut chain = Chain::prepare_with(&[1, 1], 3, "--replay-window 12 --protocol 2");
+    chain.all().for_each(|id| chain.keep_few_blocks(id));
+    chain.launch();
+    chain.pay(0, "old.json");
+    let old: Receipt = serde_json::from_str(&chain.folder.read("old.json")).unwrap();
+    let (height, slot) = (old.block.header.height, old.block.header.slot);
+    eventually("all drop it", || {
+        chain.all().all(|id| chain.metric(id, "first_whole_height") > height as f64)
+    });
+
+    // Release 0.3.0 wrote no tree.
+    for id in chain.all() {
+        chain.kill(id..id + 1);
+        chain.each(id..id + 1, "rm v#/data/history");
+        chain.start(id..id + 1);
+        chain.goes_on();
+    }
+    eventually("both have the history", || chain.all().all(|id| chain.status(id)["lacks_history"] == false));
+    chain.folder.fails(&format!("propose --history-root {}", chain.api()), &["--protocol 3"]);
+    chain.propose("--protocol 3", 0..2);
+    chain.enact();
+    chain.votes_in(1, 0..2);
+    assert_eq!(chain.answer(0, &format!("/v1/history/{height}"))["code"], "not_found");
+
+    (2..4).for_each(|id| chain.enroll(id, &format!("v{id}")));
+    chain.propose("--replace v0=2.json v1=3.json", 0..4);
+    let boundary = chain.enact();
+    chain.init(2..4);
+    chain.start(2..4);
+    chain.votes_in(2, 2..4);
+    assert!(
+        (2..4).all(|id| chain.metric(id, "snapshots_joined_total") > 0.),
+        "they have fetched every block"
+    );
+    let reader = chain.as_read();
+    assert_eq!(old.verify(&reader), Err(ProofError::Untied));
+    for id in 2..4 {
+        let block = chain.path_in(id, &format!("/v1/history/{height}"), "");
+        assert_eq!(Receipt { block, ..old.clone() }.verify(&reader), Ok(()));
+    }
+    let transfer =
+        format!("/v1/transfers/{}?expires={}", old.transfer.id(&reader.id()), old.transfer.payment.expires);
+    let routes = [
+        (transfer, "/receipt/block"),
+        (format!("/v1/slots/{slot}"), "/proof"),
+        (format!("/v1/blocks/{height}"), "/proof"),
+        (format!("/v1/blocks/{height}?transfers=false"), "/proof"),
+    ];
+    for (route, pointer) in routes {
+        assert_eq!(chain.path_in(2, &route, pointer).verify(&reader), Ok(old.block.header.id(&reader.id())));
+    }
+
+    // The newcomers alone, after a restart, commit to the blocks that the last root came too soon for.
+    chain.kill(0..2);
+    for id in 2..4 {
+        chain.kill(id..id + 1);
+        chain.start(id..id + 1);
+        chain.goes_on();
+    }
+    assert_eq!(chain.answer(2, &format!("/v1/history/{boundary}"))["code"], "not_found");
+    chain.propose("--history-root", 2..4);
+    chain.enact();
+    let _follower = chain.follow(4, "--from-snapshot");
+    let reader = chain.as_read();
+    for (id, height) in [(2, boundary), (4, boundary), (4, height)] {
+        let proof = chain.path_in(id, &format!("/v1/history/{height}"), "");
+        assert!(proof.header.height == height && proof.verify(&reader).is_ok());
+    }
+}

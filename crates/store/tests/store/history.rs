@@ -1,0 +1,127 @@
+//! The tree of history gives each block's path, whatever the folder has lost or never had.
+
+use std::fs;
+use std::time::Duration;
+
+use tidewater_chain::testing::{TestChain, history_proof};
+use tidewater_chain::*;
+use tidewater_store::{Archive, Opened};
+
+use crate::world::{World, append};
+
+/// Beyond the boundary of the upgrade, and no power of two.
+const BLOCKS: Height = 1_300;
+
+/// The world's blocks, and a view of its chain in which a change has their root.
+struct Case {
+    world: World,
+    chain: std::sync::Arc<Chain>,
+    headers: Vec<Header>,
+}
+
+impl Case {
+    fn new() -> Self {
+        let (world, test) = (World::new(BLOCKS, 0), TestChain::new(&[1, 1]));
+        let headers = Vec::from_iter((1..=BLOCKS).map(|height| *world.block(height).header()));
+        let upgrade = || vec![Change::Set(Parameter::Protocol(3))];
+        let slot = test.change(upgrade()).first_slot();
+        test.chain.extend(test.announce_over(test.approve(test.propose(upgrade())), slot, &headers)).unwrap();
+        Self { world, chain: test.chain, headers }
+    }
+
+    fn path(&self, archive: &Archive, height: Height) -> Option<HistoryPath> {
+        archive.history_path(&self.chain, height, self.world.block(height).id())
+    }
+
+    /// How many blocks have a path.
+    fn provable(&self, archive: &Archive) -> Height {
+        let is_proven = |&height: &Height| {
+            self.path(archive, height).is_some_and(|it| it.verify(&self.chain, height).is_ok())
+        };
+        (1..=BLOCKS).filter(is_proven).count() as Height
+    }
+
+    /// A folder that has synced from a snapshot at the height `base`, and has had the blocks since.
+    fn joined_at(&self, base: Height) -> Opened {
+        let mut store = self.world.open();
+        (1..=base).for_each(|height| store.ledger.finalize(self.world.block(height)).unwrap());
+        store.log.leap(store.ledger.snapshot(), None).unwrap();
+        self.world.advance(&mut store, BLOCKS);
+        store
+    }
+
+    fn fill(&self, archive: &Archive, other: impl Fn(Header) -> Option<Header>) {
+        while archive.fill_history(Duration::ZERO, |height| other(self.headers[height as usize - 1])) {}
+    }
+}
+
+#[test]
+fn every_block_has_its_path_of_history_though_the_log_has_dropped_it() {
+    let case = Case::new();
+    let mut store = case.world.open();
+    case.world.advance(&mut store, BLOCKS);
+    store.log.drop_below(1_000).unwrap();
+    assert_eq!(case.provable(&store.archive), BLOCKS);
+    let expected = history_proof(&case.chain, &case.headers, 77).unwrap().finality;
+    assert_eq!(case.path(&store.archive, 77).map(Finality::History), Some(expected));
+    assert_eq!(store.archive.history_path(&case.chain, 77, case.world.block(78).id()), None);
+    assert_eq!(
+        [77, BLOCKS + 1].map(|it| store.archive.block_hash(it)),
+        [Some(case.world.block(77).id().hash), None]
+    );
+    drop(store);
+    assert_eq!(case.world.open().recovered.history, Some(case.world.peaks(BLOCKS)));
+}
+
+/// Release 0.3.0 wrote none.
+#[test]
+fn a_tree_of_history_that_is_missing_or_damaged_is_made_again_from_the_log() {
+    let case = Case::new();
+    case.world.checkpoint_at(BLOCKS);
+    let whole = fs::read(case.world.path("history")).unwrap();
+    let holed = [&whole[..8_192], &[0; 8_192], &whole[16_384..]].concat();
+    for left in [&[], &whole[..30_000], &holed[..]] {
+        fs::write(case.world.path("history"), left).unwrap();
+        let store = case.world.open();
+        // Only a look-up shows a hole beneath nodes that are sound.
+        case.provable(&store.archive);
+        case.fill(&store.archive, |_| None);
+        assert_eq!(case.provable(&store.archive), BLOCKS);
+        assert_eq!(store.archive.history_peaks(), Some(case.world.peaks(BLOCKS)));
+    }
+}
+
+#[test]
+fn after_a_snapshot_sync_the_peers_peaks_outlast_a_restart_and_prove_the_later_blocks() {
+    let case = Case::new();
+    let mut store = case.joined_at(700);
+    assert_eq!((store.archive.history_peaks(), case.provable(&store.archive)), (None, 0));
+    append(&mut store, &[Record::History(case.world.peaks(700))]);
+    drop(store);
+    let store = case.world.open();
+    assert_eq!(store.recovered.history, Some(case.world.peaks(BLOCKS)));
+    assert_eq!(case.provable(&store.archive), BLOCKS - 700);
+}
+
+#[test]
+fn the_history_below_a_snapshot_is_filled_in_only_from_headers_that_lead_to_it() {
+    let case = Case::new();
+    let store = case.joined_at(700);
+    let forged = |it: Header| Header { parent: BlockId { hash: Hash::ZERO, ..it.parent }, ..it };
+    case.fill(&store.archive, |it| Some(if it.height == 300 { forged(it) } else { it }));
+    assert_eq!([300, 299].map(|it| store.archive.block_hash(it).is_some()), [true, false]);
+    assert_eq!(store.archive.history_peaks(), None);
+    case.fill(&store.archive, Some);
+    assert_eq!(case.provable(&store.archive), BLOCKS);
+}
+
+#[test]
+fn one_path_from_another_node_proves_all_later_blocks_too() {
+    let case = Case::new();
+    let store = case.joined_at(700);
+    let Finality::History(path) = history_proof(&case.chain, &case.headers, 701).unwrap().finality else {
+        unreachable!()
+    };
+    store.archive.keep_history_path(&case.chain, 701, &path);
+    assert_eq!(case.provable(&store.archive), BLOCKS - 700);
+}
