@@ -196,6 +196,7 @@ A page called *attacked* tells of an attempt to break a design, and is listed af
 - [The coded archive](archive.md): shares of old blocks, and why they need no certificate
 - [Keeping blocks while there is room](keeping-blocks.md): when a disk is short, remaking from one whole copy, and restoring from a follower
 - [Each validator keeps other old blocks](sampling-old-blocks.md): what survives a loss of over 60% of the shares
+- [Cold storage](cold-storage.md): blocks as plain files, and restoring from them
 - [Certified snapshots](snapshots.md): joining an old chain, and proving a balance
 - [The archive, snapshots and time, attacked](years-attacked.md): how a leap lost blocks, and what else was tried
 - [What was only suspected of disks and the archive](suspected-disks.md): twelve leads, and readers who fill a thin line

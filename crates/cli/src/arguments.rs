@@ -2,9 +2,11 @@
 
 use std::env;
 use std::ffi::OsStr;
+use std::ops::RangeInclusive;
 
+use anyhow::{Result, ensure};
 use clap::{ArgMatches, Command, Parser};
-use tidewater_chain::{Hash, TransferId};
+use tidewater_chain::{Hash, Height, TransferId};
 use tidewater_node::secrets;
 
 use crate::output;
@@ -16,6 +18,15 @@ pub(crate) fn parse<T: Parser>() -> T {
         T::from_arg_matches(&matches)
     });
     parsed.unwrap_or_else(|error| refuse(&error))
+}
+
+/// Reads `FIRST`, `FIRST-LAST`, or `FIRST-` for all from there on.
+pub(crate) fn parse_heights(text: &str) -> Result<RangeInclusive<Height>> {
+    let (first, last) = text.split_once('-').unwrap_or((text, text));
+    let last = if last.trim().is_empty() { Height::MAX } else { last.trim().parse()? };
+    let first = first.trim().parse()?;
+    ensure!((1..=last).contains(&first), "the first height must be from 1 to the last");
+    Ok(first..=last)
 }
 
 fn without_variables_values(command: Command) -> Command {

@@ -3,6 +3,7 @@
 mod arguments;
 mod attempt;
 mod checked;
+mod cold;
 mod connection;
 mod console;
 mod core_dumps;
@@ -114,6 +115,8 @@ enum Command {
     Enact(proposal::Enact),
     Confirm(validator::Confirm),
     Restore(restore::Restore),
+    ExportBlocks(cold::ExportBlocks),
+    CheckBlocks(cold::CheckBlocks),
     /// Print completions for a shell
     #[command(after_help = "Example:\n  source <(tidewater completions bash)")]
     Completions {
@@ -169,6 +172,8 @@ impl Command {
             Self::Enact(command) => block_on(command.run(out)),
             Self::Confirm(command) => command.run(out),
             Self::Restore(command) => block_on(command.run(out)),
+            Self::ExportBlocks(command) => block_on(command.run(out)),
+            Self::CheckBlocks(command) => command.run(out),
             Self::Completions { shell } => {
                 let mut script = Vec::new();
                 clap_complete::generate(shell, &mut Cli::command(), "tidewater", &mut script);

@@ -20,6 +20,7 @@ use tidewater_node::{
 use tokio::task::spawn_blocking;
 
 use self::sources::{Sources, is_busy};
+use crate::arguments::parse_heights;
 use crate::connection::UrlParser;
 use crate::files;
 use crate::output::{Output, spinner};
@@ -45,27 +46,25 @@ const ROOM_PATIENCE: Duration = Duration::from_secs(1800);
 )]
 pub(crate) struct Restore {
     /// Followers, or any nodes that serve the blocks, separated by commas
-    #[arg(long, value_name = "URL", value_delimiter = ',', required = true, value_parser = UrlParser)]
+    #[arg(long, value_name = "URL", value_delimiter = ',', value_parser = UrlParser)]
+    #[arg(required_unless_present = "from_folder")]
     from: Vec<Endpoint>,
+    /// A folder that `tidewater export-blocks` wrote. Any nodes are asked only for what it lacks
+    #[arg(long, value_name = "FOLDER")]
+    from_folder: Option<PathBuf>,
     /// Take the volumes that hold these blocks, even if this validator has its own share of them
-    #[arg(long, value_name = "FIRST[-LAST]", value_parser = parse_heights)]
+    #[arg(long, value_name = "FIRST[-[LAST]]", value_parser = parse_heights)]
     heights: Option<RangeInclusive<Height>>,
     /// The validator's config file
     #[arg(long, value_name = "FILE", env = "TIDEWATER_CONFIG", default_value = "validator.toml")]
     config: PathBuf,
 }
 
-fn parse_heights(text: &str) -> Result<RangeInclusive<Height>> {
-    let (first, last) = text.split_once('-').unwrap_or((text, text));
-    let (first, last) = (first.trim().parse()?, last.trim().parse()?);
-    ensure!((1..=last).contains(&first), "the first height must be from 1 to the last");
-    Ok(first..=last)
-}
-
 impl Restore {
     pub(crate) async fn run(self, out: Output) -> Result<()> {
         let Config { genesis, data_dir, .. } = Config::load(&self.config)?;
-        let sources = Sources::new(files::read_chain(&genesis)?, self.from.clone());
+        let sources =
+            Sources::new(files::read_chain(&genesis)?, self.from.clone(), self.from_folder.as_deref())?;
         let (mut next, last) = self.heights.clone().unwrap_or(1..=Height::MAX).into_inner();
         let spinner = spinner("Restoring blocks");
         let (mut restored, mut missed, mut first_failure) = (0, 0, None);
@@ -96,7 +95,7 @@ impl Restore {
         drop(spinner);
         if let Some(failure) = first_failure {
             bail!(
-                "{restored} blocks are restored, but not {missed} more; run this again with a follower that has kept them, or \
+                "{restored} blocks are restored, but not {missed} more; run this again with a follower or a folder that has them, or \
                  with --heights to try every one. The first failure: {failure:#}"
             );
         }
@@ -112,7 +111,8 @@ impl Restore {
             let tip = stored_height(&data_dir)?;
             let (brought, failure) =
                 restore_blocks(&sources, &data_dir, &mut (next..=last.min(tip)), 1, out).await?;
-            let beyond = (tip < last).then(|| anyhow!("the validator's chain ends at height {tip}"));
+            let beyond = (tip < last && last < Height::MAX)
+                .then(|| anyhow!("the validator's chain ends at height {tip}"));
             (restored, next, first_failure) =
                 (restored + brought, (next + brought).min(tip + 1), failure.or(beyond));
         }

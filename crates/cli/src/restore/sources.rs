@@ -1,5 +1,6 @@
 //! All that `restore` asks of its sources.
 
+use std::path::Path;
 use std::sync::Arc;
 
 use anyhow::{Context, Result, anyhow, bail};
@@ -8,6 +9,7 @@ use tidewater_chain::{Chain, EpochChangeProof, FinalityProof, Height};
 use tidewater_client::{Client, Endpoint, Error, within};
 
 use super::{PATIENCE, PAUSE};
+use crate::cold::Reader;
 
 /// A source that is busy is asked again so many times.
 const BUSY_RETRIES: u32 = 30;
@@ -17,15 +19,21 @@ const BUSY_RETRIES: u32 = 30;
 pub(super) struct Sources {
     client: Client,
     nodes: Vec<Endpoint>,
+    folder: Option<Arc<Reader>>,
 }
 
 impl Sources {
-    pub(super) fn new(chain: Chain, nodes: Vec<Endpoint>) -> Self {
-        Self { client: Client::new(Arc::new(chain), nodes.clone()), nodes }
+    pub(super) fn new(chain: Chain, nodes: Vec<Endpoint>, folder: Option<&Path>) -> Result<Self> {
+        let chain = Arc::new(chain);
+        let folder = folder.map(|it| Reader::open(it, chain.clone())).transpose()?.map(Arc::new);
+        Ok(Self { client: Client::new(chain, nodes.clone()), nodes, folder })
     }
 
     /// Fails unless some source answers, and is of this chain.
     pub(super) async fn require_one(&self) -> Result<()> {
+        if self.folder.is_some() {
+            return Ok(());
+        }
         let mut faults = Vec::new();
         for source in &self.nodes {
             faults.push(match within(PATIENCE, source.status()).await {
@@ -40,22 +48,38 @@ impl Sources {
     /// The changes of committee that they know, in order.
     pub(super) async fn epochs(&self) -> Vec<Arc<EpochChangeProof>> {
         // If that fails, so does the first block that needs one, and says why.
-        let _ = self.client.sync_epochs().await;
+        if !self.nodes.is_empty() {
+            let _ = self.client.sync_epochs().await;
+        }
         self.client.chain().epochs().filter_map(|it| it.proof.clone()).collect()
     }
 
     /// The block at `height`, with its transfers.
     pub(super) async fn block(&self, height: Height) -> Result<FinalBlock> {
-        let block = self.fetch(height, move |client| async move { client.block(height).await }).await?;
-        Ok(FinalBlock {
-            proof: block.proof().clone(),
-            transfers: Some(block.block().body().transfers().to_vec()),
-        })
+        let from_nodes = async {
+            let block = self.fetch(height, move |client| async move { client.block(height).await }).await?;
+            let transfers = Some(block.block().body().transfers().to_vec());
+            Ok(FinalBlock { proof: block.proof().clone(), transfers })
+        };
+        self.either(|folder| folder.block(height), from_nodes).await
     }
 
     /// The same without them.
     pub(super) async fn proof(&self, height: Height) -> Result<FinalityProof> {
-        self.fetch(height, move |client| async move { client.proof(height).await }).await
+        let from_nodes = self.fetch(height, move |client| async move { client.proof(height).await });
+        self.either(|folder| folder.proof(height), from_nodes).await
+    }
+
+    async fn either<T>(
+        &self,
+        from_folder: impl FnOnce(&Reader) -> Result<T>,
+        from_nodes: impl Future<Output = Result<T>>,
+    ) -> Result<T> {
+        match self.folder.as_deref().map(from_folder) {
+            None => from_nodes.await,
+            Some(Err(failure)) if !self.nodes.is_empty() => from_nodes.await.context(format!("{failure:#}")),
+            Some(outcome) => outcome,
+        }
     }
 
     async fn fetch<T: Send + 'static, F: Future<Output = Result<Option<T>, Error>> + Send>(

@@ -1,0 +1,140 @@
+//! Checking cold storage, offline.
+
+use std::ops::RangeInclusive;
+use std::path::PathBuf;
+
+use anyhow::{Context, Result, ensure};
+use rayon::prelude::*;
+use serde_json::json;
+use tidewater_chain::{Chain, Header, Height};
+
+use super::folder::Folder;
+use super::volume::{self, BLOCKS, Number, Volume};
+use crate::arguments::parse_heights;
+use crate::files::GenesisFile;
+use crate::output::{Output, counted, list, progress};
+use crate::trust::Trust;
+
+/// Check a folder that `tidewater export-blocks` wrote, offline
+///
+/// It checks every block's proof and transfers, and that no file is missing before the last. The exit status is 0 only if all is
+/// sound.
+#[derive(clap::Args)]
+#[command(after_help = "Example:\n  tidewater check-blocks /mnt/cold")]
+pub(crate) struct CheckBlocks {
+    /// The folder
+    folder: PathBuf,
+    /// Only the files that hold these blocks, all of which must be there
+    #[arg(long, value_name = "FIRST[-[LAST]]", value_parser = parse_heights, default_value = "1-")]
+    heights: RangeInclusive<Height>,
+    #[command(flatten)]
+    genesis: GenesisFile,
+    #[command(flatten)]
+    trust: Trust,
+}
+
+impl CheckBlocks {
+    pub(crate) fn run(self, out: Output) -> Result<()> {
+        let epochs = self.trust.online(&self.genesis)?;
+        let folder = Folder::open(&self.folder, &epochs)?;
+        ensure!(
+            epochs.unreached().is_none(),
+            "no known epoch has the trusted hash: {} is missing, behind or forged. Name a later one with --epochs",
+            folder.epochs_file().display()
+        );
+        let (first, last) = check(&folder, epochs.chain(), self.heights)?.into_inner();
+        let words = format!("Blocks {first} to {last} are whole and proven.");
+        out.show(&words, &json!({ "first_height": first, "last_height": last }))
+    }
+}
+
+/// Gives the heights that it has checked, or all the faults.
+pub(super) fn check(
+    folder: &Folder,
+    chain: &Chain,
+    heights: RangeInclusive<Height>,
+) -> Result<RangeInclusive<Height>> {
+    let wanted = volume::number_of(*heights.start())..=volume::number_of(*heights.end());
+    let present = folder.numbers()?;
+    let chosen = Vec::from_iter(present.iter().copied().filter(|it| wanted.contains(it)));
+    let last = *chosen.last().context("the folder has no file of those blocks; check the path")?;
+    let (start, end) = (wanted.start() * BLOCKS + 1, *volume::heights(last).end());
+
+    let (bar, mut walk) = (progress("Checking blocks", chosen.len() as u64), Walk::new(start));
+    for &number in &chosen {
+        walk.step(folder, chain, number);
+        bar.inc(1);
+    }
+    // Later files are read only if they must tie these to the present.
+    for &number in present.iter().filter(|&&it| it > last) {
+        if walk.untied.is_none() || walk.next != *volume::heights(number).start() {
+            break;
+        }
+        walk.step(folder, chain, number);
+    }
+    if let Some(untied) = walk.untied.filter(|&it| it <= end) {
+        walk.faults.push(format!(
+            "the blocks from height {untied} on are signed by keys that have since retired, and no later file ties them to \
+             the present, so they may be forged; export the later blocks"
+        ));
+    }
+    if *heights.end() < Height::MAX {
+        walk.expect(end + 1, *heights.end());
+    }
+    let faults = counted(walk.faults.len() as u64, "fault");
+    ensure!(walk.faults.is_empty(), "{faults}: {}", list(walk.faults.into_iter(), ""));
+    Ok(start..=end)
+}
+
+/// A pass over the files from the first to the last.
+struct Walk {
+    /// The height at which the next file should begin.
+    next: Height,
+    /// The block before it, if its file was sound.
+    parent: Option<Header>,
+    /// Only retired keys speak for the blocks from here to `parent`.
+    untied: Option<Height>,
+    faults: Vec<String>,
+}
+
+impl Walk {
+    fn new(next: Height) -> Self {
+        Self { next, parent: None, untied: None, faults: Vec::new() }
+    }
+
+    fn expect(&mut self, first: Height, last: Height) {
+        if first <= last {
+            self.fail(format!("blocks {first} to {last} are missing"));
+        }
+    }
+
+    fn fail(&mut self, fault: String) {
+        self.faults.push(fault);
+        (self.parent, self.untied) = (None, None);
+    }
+
+    fn step(&mut self, folder: &Folder, chain: &Chain, number: Number) {
+        let heights = volume::heights(number);
+        self.expect(self.next, heights.start() - 1);
+        self.next = heights.end().saturating_add(1);
+        let outcome = folder.read(number).and_then(|volume| {
+            self.take(&volume, chain).with_context(|| folder.path(number).display().to_string())
+        });
+        if let Err(fault) = outcome {
+            self.fail(format!("{fault:#}"));
+        }
+    }
+
+    fn take(&mut self, volume: &Volume, chain: &Chain) -> Result<()> {
+        let heights = volume.first().height..=volume.last().height;
+        let verdicts: Vec<_> = heights.clone().into_par_iter().map(|it| volume.check(it, chain)).collect();
+        for (height, verdict) in heights.zip(verdicts) {
+            self.untied = if verdict? { None } else { self.untied.or(Some(height)) };
+        }
+        ensure!(
+            self.parent.replace(*volume.last()).is_none_or(|it| volume.first().is_child_of(&it, &chain.id())),
+            "it does not follow the file before, so one of the two is forged"
+        );
+        Ok(())
+    }
+}

@@ -1,0 +1,86 @@
+//! Blocks that are exported to a folder, checked there, and restored from it.
+
+use std::fs;
+
+use serde_json::Value;
+
+use crate::chain::Chain;
+use crate::common::eventually;
+
+const FIRST: &str = "cold/000000/000000000001.blocks";
+const SECOND: &str = "cold/000000/000000000065.blocks";
+
+fn export(chain: &Chain, id: u16, more: &str) -> String {
+    format!("export-blocks cold --api 127.0.0.1:{} {more}", chain.port(id))
+}
+
+#[test]
+fn an_export_writes_only_what_the_folder_lacks_and_never_replaces_a_file() {
+    let mut chain = Chain::launched(1);
+    let (folder, both) = (&chain.folder, export(&chain, 0, "--heights 1-128"));
+    eventually("two volumes have ended", || chain.height(0) > Some(128));
+    assert_eq!(folder.json(&export(&chain, 0, "--heights 100"))["first_height"], 65);
+    folder.fails("check-blocks cold", &["blocks 1 to 64 are missing"]);
+    assert_eq!(folder.json(&both)["files"], 1);
+    assert_eq!(folder.json(&both)["files"], 0);
+
+    let cut = fs::read(folder.path(SECOND)).unwrap()[..999].to_vec();
+    fs::write(folder.path(SECOND), &cut).unwrap();
+    folder.fails(&both, &[SECOND, "damaged or cut short", "move that file away"]);
+    assert_eq!(fs::read(folder.path(SECOND)).unwrap(), cut);
+    fs::remove_file(folder.path(SECOND)).unwrap();
+    assert_eq!(folder.json(&both)["files"], 1);
+
+    let other = Chain::launched(1);
+    let foreign =
+        format!("export-blocks {} --api 127.0.0.1:{}", folder.path("cold").display(), other.port(0));
+    other.folder.fails(&foreign, &["another chain"]);
+    fs::remove_file(folder.path("cold/epochs.bin")).unwrap();
+    other.folder.fails(&foreign, &["another chain"]);
+
+    chain.kill(0..1);
+    assert_eq!(chain.folder.json("check-blocks cold")["last_height"], 128);
+    fs::remove_file(chain.folder.path(FIRST)).unwrap();
+    chain.folder.fails(&both, &["0 files written", "no node gave block 1"]);
+}
+
+#[test]
+fn the_folder_brings_the_blocks_back_after_all_validators_have_lost_their_shares() {
+    let mut chain = Chain::prepare_with(&[1; 4], 1, "--replay-window 32");
+    chain.each(chain.all(), "sed -i 's/^retain_blocks.*/retain_blocks = 32/' v#/validator.toml");
+    chain.all().for_each(|id| chain.set(id, "max_log_gb = 0"));
+    chain.launch();
+    let (shop, api) = (chain.folder.ok("address shop.key"), format!("--api 127.0.0.1:{}", chain.port(0)));
+    chain.folder.ok(&format!("transfer --key shop.key --to {shop} --amount 5 {api} --receipt paid.json"));
+    let receipt: Value = serde_json::from_str(&chain.folder.read("paid.json")).unwrap();
+    let height = receipt["block"]["header"]["height"].as_u64().unwrap();
+    let end = height.next_multiple_of(64).max(128);
+    eventually("all drop them", || chain.all().all(|id| chain.metric(id, "first_whole_height") > end as f64));
+    chain.folder.ok(&export(&chain, 0, &format!("--heights 1-{end}")));
+
+    chain.kill(chain.all());
+    chain.each(chain.all(), &format!("cd v#/data/shares/000000 && rm $(seq -f %09g 0 {})", end / 8 - 1));
+    chain.start(chain.all());
+    chain.goes_on();
+    eventually("the status asks for them", || {
+        String::from_utf8_lossy(&chain.folder.run(&format!("status {api}")).stdout)
+            .contains("tidewater restore")
+    });
+    let (restore, second) = (Chain::on(0, "restore --from-folder cold"), chain.folder.path(SECOND));
+    chain.folder.fails(&Chain::on(0, "restore --from-folder v1"), &["has no file of blocks"]);
+    let sound = fs::read(&second).unwrap();
+    fs::write(&second, &sound[..sound.len() - 1]).unwrap();
+    chain.folder.fails(&restore, &["but not 64 more", SECOND, "damaged or cut short"]);
+    fs::remove_file(&second).unwrap();
+    chain.folder.fails(&restore, &[SECOND, "No such file"]);
+    fs::write(&second, sound).unwrap();
+    chain.folder.ok(&restore);
+
+    eventually("all are whole", || chain.all().all(|id| chain.metric(id, "archive_lacking_shares") == 0.));
+    for id in chain.all() {
+        let block: Value = serde_json::from_str(&chain.get(id, &format!("/v1/blocks/{height}"))).unwrap();
+        assert_eq!(block["transfers"][0], receipt["transfer"]);
+    }
+    let again = format!("export-blocks again --heights 1-{end} --api 127.0.0.1:{}", chain.port(3));
+    assert_eq!(chain.folder.json(&again)["last_height"], end);
+}
