@@ -21,4 +21,4 @@
 
 It costs the unit its `ProtectClock`, which forbids the question too. With no capability the validator still cannot set the clock. Neither that unit nor a real NTP service was run.
 
-**Still open:** clocks that are set by hand, or by a service that does not tell the kernel. `…_once_it_is_set_by_hand` is expected to fail.
+**Still open:** clocks that are set by hand, or by a service that does not tell the kernel. `…_once_it_is_set_by_hand` was expected to fail, until [480](bug-480-clock-set-by-hand.md).

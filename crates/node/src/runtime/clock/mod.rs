@@ -21,6 +21,8 @@ const NEAR_MS: i128 = 10_000;
 const WAVER_MS: i128 = 500;
 /// A jump that lasts this long is believed even against the chain.
 const DOUBT: Duration = Duration::from_secs(120);
+/// For so long after a boot, a jump ahead most likely makes up for the time that the machine was off.
+const JUST_BOOTED: Duration = Duration::from_secs(600);
 
 /// The wall clock less the uptime. Only a jump changes it: both run on in a suspend, and are slewed alike.
 type Setting = i128;
@@ -128,7 +130,11 @@ impl Clock {
             (None, Some(agreed)) => {
                 // A stalled chain fits any jump back as long as the stall. So it can only undo a setting that it never agreed with.
                 let is_borne_out = fits_chain && (!is_back || believed > agreed + NEAR_MS);
-                is_borne_out || (believed..=agreed + WAVER_MS).contains(&setting) || lasted >= DOUBT
+                // Only a clock that no service has set may still show the time of its shutdown.
+                let makes_up_for_outage =
+                    setting > believed && uptime < JUST_BOOTED && !self.was_synchronized;
+                let is_return = (believed.min(agreed - WAVER_MS)..=agreed + WAVER_MS).contains(&setting);
+                is_borne_out || makes_up_for_outage || is_return || lasted >= DOUBT
             }
         };
         if is_believed {

@@ -8,14 +8,24 @@ fn rule(protocol: u16) -> TimeRule {
     TimeRule { protocol, slot_ms: 400, start_ms: 0 }
 }
 
-/// How far ahead of the truth it reads, in seconds, at each of these looks: the uptime, and how far ahead the wall clock
+/// How far ahead of the truth it reads, in seconds, at each of these looks: the time, and how far ahead the wall clock
 /// and the chain are. It starts on the first.
 fn errors_under<const N: usize>(protocol: u16, looks: [(u64, i64, i64); N]) -> [i64; N] {
     errors_if_synchronized_from(u64::MAX, protocol, looks)
 }
 
-/// The same, if the kernel says from that uptime on that NTP has set the clock.
+/// The same, if the kernel says from that time on that NTP has set the clock.
 fn errors_if_synchronized_from<const N: usize>(
+    from: u64,
+    protocol: u16,
+    looks: [(u64, i64, i64); N],
+) -> [i64; N] {
+    errors_after_boot(DAY as u64, from, protocol, looks)
+}
+
+/// The same, if the machine booted so many seconds before the looks' 0.
+fn errors_after_boot<const N: usize>(
+    booted: u64,
     from: u64,
     protocol: u16,
     looks: [(u64, i64, i64); N],
@@ -27,7 +37,9 @@ fn errors_if_synchronized_from<const N: usize>(
         if at >= from {
             clock.on_synchronized();
         }
-        (clock.read_at(ms(at, wall), Duration::from_secs(at), ms(at, chain)) as i64 - ms(at, 0) as i64) / 1000
+        (clock.read_at(ms(at, wall), Duration::from_secs(booted + at), ms(at, chain)) as i64
+            - ms(at, 0) as i64)
+            / 1000
     })
 }
 
@@ -84,28 +96,46 @@ fn a_clock_that_boots_at_the_last_blocks_time_is_believed_once_ntp_has_set_it() 
     for chain in [-3_603, -3_600] {
         let looks = [(0, -3_600, -3_600), (3, 0, chain), (4, 0, chain)];
         assert_eq!(errors_if_synchronized_from(3, 2, looks), [-3_600, 0, 0]);
+        assert_eq!(errors_after_boot(0, 3, 2, looks), [-3_600, 0, 0]);
     }
 }
 
 #[test]
 fn a_jump_after_the_first_synchronization_is_doubted_also_before_the_first_block() {
-    assert_eq!(errors_if_synchronized_from(0, 2, [(0, 0, 0), (3, DAY, -3)]), [0; 2]);
+    assert_eq!(errors_after_boot(0, 0, 2, [(0, 0, 0), (3, DAY, -3)]), [0; 2]);
     let looks = [(0, -3_600, -3_600), (3, 0, -3_603), (4, DAY, -3_604)];
-    assert_eq!(errors_if_synchronized_from(3, 2, looks), [-3_600, 0, 0]);
+    assert_eq!(errors_after_boot(0, 3, 2, looks), [-3_600, 0, 0]);
 }
 
 #[test]
 fn the_first_synchronization_brings_no_jump_ahead_where_the_time_cannot_leap_back() {
-    assert_eq!(errors_if_synchronized_from(3, 1, [(0, 0, 0), (3, DAY, 0)]), [0; 2]);
+    assert_eq!(errors_after_boot(0, 3, 1, [(0, 0, 0), (3, DAY, 0)]), [0; 2]);
 }
 
-/// Nothing tells this from a false jump.
+/// On a machine that has just booted, and whose clock no service sets.
+fn errors_since_boot<const N: usize>(looks: [(u64, i64, i64); N]) -> [i64; N] {
+    errors_after_boot(0, u64::MAX, 2, looks)
+}
+
 #[test]
-#[should_panic(expected = "the true time is doubted")]
 fn a_clock_that_boots_at_the_last_blocks_time_is_believed_once_it_is_set_by_hand() {
-    let [_, error, later] = errors_under(2, [(0, -3_600, -3_600), (3, 0, -3_603), (123, 0, -3_603)]);
-    assert_eq!(later, 0, "far worse than is known");
-    assert_eq!(error, 0, "the true time is doubted");
+    assert_eq!(errors_since_boot([(0, -3_600, -3_600), (3, 0, -3_603), (123, 0, -3_603)]), [-3_600, 0, 0]);
+    // Also if the chain has resumed meanwhile, and the clock is set in two steps.
+    let looks = [(0, -3_600, -3_600), (590, -3_600, -3_600), (595, -60, -3_600), (599, 0, -3_600)];
+    assert_eq!(errors_since_boot(looks), [-3_600, -3_600, -60, 0]);
+}
+
+#[test]
+fn after_a_boot_a_jump_back_is_doubted_and_so_is_one_ahead_once_ten_minutes_have_passed() {
+    assert_eq!(errors_since_boot([(0, 0, 0), (3, -DAY, 0), (122, -DAY, 0)]), [0; 3]);
+    assert_eq!(errors_since_boot([(0, 0, 0), (600, DAY, 0), (719, DAY, 0)]), [0; 3]);
+}
+
+#[test]
+fn a_false_jump_ahead_after_a_boot_is_given_up_as_soon_as_the_clock_returns() {
+    assert_eq!(errors_since_boot([(0, 0, 0), (3, DAY, 0), (60, 0, 0)]), [0, DAY, 0]);
+    // By then the chain's steps have taken it ahead by as long as the jump has lasted.
+    assert_eq!(errors_since_boot([(0, 0, 0), (3, DAY, 0), (60, DAY, 57), (61, 0, 57)]), [0, DAY, DAY, 0]);
 }
 
 mod under_protocol_1 {
@@ -114,7 +144,7 @@ mod under_protocol_1 {
     use super::*;
 
     fn errors<const N: usize>(looks: [(u64, i64, i64); N]) -> [i64; N] {
-        errors_under(1, looks)
+        errors_after_boot(0, u64::MAX, 1, looks)
     }
 
     #[test]
