@@ -136,6 +136,12 @@ pub enum Outcome {
 }
 
 impl Job {
+    /// Whether it may run only once all that has been written is durable. A snapshot's attestation lets peers sync from it, and
+    /// give up their copies of the blocks, so no power cut may take ours.
+    pub fn waits_for_sync(&self) -> bool {
+        matches!(self, Self::Snapshot(tidewater_snapshot::Work::Hash(..)))
+    }
+
     /// Which threads it belongs on.
     pub fn lane(&self) -> Lane {
         match self {

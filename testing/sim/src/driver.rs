@@ -31,11 +31,11 @@ impl World<'_> {
             Input::Datagrams { from, messages, spared } => {
                 messages.iter().try_for_each(|message| self.receive(index, from, message, spared))
             }
-            Input::Synced { sync, entries } => {
+            Input::Synced { entries, then } => {
                 for entry in host.disk.sync(entries).iter().filter(|_| host.honest) {
                     self.oracle.on_durable(self.now, host.id, entry, &host.disk)?;
                 }
-                self.handle(index, Event::Synced(sync))
+                self.handle(index, *then)
             }
             Input::Event(event) => self.handle(index, *event),
             Input::Archive(errand) => self.archive(index, *errand),
@@ -146,8 +146,9 @@ impl World<'_> {
                     self.oracle.on_job(&job);
                 }
                 let verifier = host.process.as_ref().map_or(&self.cluster.verifier, |it| &it.verifier);
-                let outcome = self.workers.run(job, &**verifier, self.plan.real_decoding)?;
-                self.answer(index, Event::Done(outcome));
+                let waits_for_sync = job.waits_for_sync();
+                let done = Event::Done(self.workers.run(job, &**verifier, self.plan.real_decoding)?);
+                if waits_for_sync { self.sync(index, done) } else { self.answer(index, done) }
             }
             Command::Urge(_) => {}
             // A check that is under way still has its outcome.
@@ -177,14 +178,7 @@ impl World<'_> {
                 let input = Happening::Input(index, Some(host.life), Input::Event(Box::new(event)));
                 self.agenda.add(self.now + 10 * MS, input);
             }
-            Command::Sync(sync) => {
-                let (input, life) = (Input::Synced { sync, entries: host.disk.len() }, host.life);
-                let done_at = self.work(index) + self.plan.sync_time;
-                if let Some(process) = &mut self.hosts[index].process {
-                    process.disk_busy_until = process.disk_busy_until.max(done_at);
-                    self.agenda.add(process.disk_busy_until, Happening::Input(index, Some(life), input));
-                }
-            }
+            Command::Sync(sync) => self.sync(index, Event::Synced(sync)),
             Command::Load(query) => {
                 let answer = host.disk.answer(query);
                 self.answer(index, Event::Loaded { query, answer });
@@ -210,6 +204,17 @@ impl World<'_> {
         self.late(self.free_at(index) + usual, delay)
     }
 
+    /// Makes durable all that the host has written so far, and `then` gives it that event.
+    fn sync(&mut self, index: HostId, then: Event) {
+        let host = &self.hosts[index];
+        let (input, life) = (Input::Synced { entries: host.disk.len(), then: Box::new(then) }, host.life);
+        let done_at = self.work(index) + self.plan.sync_time;
+        if let Some(process) = &mut self.hosts[index].process {
+            process.disk_busy_until = process.disk_busy_until.max(done_at);
+            self.agenda.add(process.disk_busy_until, Happening::Input(index, Some(life), input));
+        }
+    }
+
     fn answer(&mut self, index: HostId, event: Event) {
         let (done_at, life) = (self.work(index), self.hosts[index].life);
         self.agenda.add(done_at, Happening::Input(index, Some(life), Input::Event(Box::new(event))));
@@ -222,7 +227,7 @@ impl World<'_> {
             require!(bytes.len() <= MAX_MESSAGE_BYTES, "datagrams", "{} bytes: {message:?}", bytes.len());
             require!(Message::decode(bytes).as_ref() == Some(message), "datagrams", "garbled: {message:?}");
             if let Some(validator) = host.validator().filter(|_| host.honest) {
-                self.oracle.on_send(self.now, validator, to, message)?;
+                self.oracle.on_send(self.now, validator, &host.disk, to, message)?;
             }
         }
         let (from, messages) = (host.id, Rc::<[_]>::from(messages));

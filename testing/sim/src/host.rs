@@ -25,10 +25,10 @@ pub(super) enum Input {
         messages: Rc<[Message]>,
         spared: bool,
     },
-    /// A sync that covers so many entries of the log.
+    /// A sync that covers so many entries of the log, and the event that has waited for it.
     Synced {
-        sync: u64,
         entries: usize,
+        then: Box<Event>,
     },
     Event(Box<Event>),
     Archive(Box<Errand>),

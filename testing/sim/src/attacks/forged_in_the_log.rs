@@ -85,7 +85,8 @@ fn attack(plan: &Plan, restarted: &[HostId]) -> bool {
 
     for &host in restarted {
         // Its process is killed, which loses no write.
-        let synced = Input::Synced { sync: 0, entries: world.hosts[host].disk.len() };
+        let synced =
+            Input::Synced { entries: world.hosts[host].disk.len(), then: Box::new(Event::Synced(0)) };
         assert_eq!(world.deliver(host, synced).and_then(|()| world.crash(host)), Ok(()));
         // One that resumes mostly votes to skip this window, so the outcome alone does not show what its log holds.
         let logged = world.hosts[host].disk.recover().blocks;

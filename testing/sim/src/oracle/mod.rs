@@ -285,6 +285,7 @@ impl<'a> Oracle<'a> {
         &mut self,
         now: Micros,
         validator: &Validator,
+        disk: &Disk,
         to: &[ValidatorId],
         message: &Message,
     ) -> Verdict {
@@ -294,7 +295,7 @@ impl<'a> Oracle<'a> {
             Message::Votes(votes) => votes.iter().try_for_each(|it| self.ballots.check_durable(id, it.vote)),
             Message::Certificate(certificate) => self.ballots.check_certificate(certificate),
             Message::Snapshot(tidewater_snapshot::Message::Attest(attestation)) => {
-                self.snapshots.on_attestation(id, attestation)
+                self.snapshots.on_attestation(id, attestation, disk.durable_height())
             }
             Message::Witnessed(seal, _) => {
                 let leads = self.cluster.chain.leader(seal.header.slot) == id;

@@ -21,7 +21,14 @@ pub(super) struct Snapshots {
 }
 
 impl Snapshots {
-    pub(super) fn on_attestation(&mut self, id: ValidatorId, it: &Attestation) -> Verdict {
+    /// Peers may give up their copies of the blocks on its word, so it must have synced its own: those up to `durable`.
+    pub(super) fn on_attestation(&mut self, id: ValidatorId, it: &Attestation, durable: Height) -> Verdict {
+        require!(
+            it.height <= durable,
+            "durable",
+            "{id} attests to height {}, and has synced {durable}",
+            it.height
+        );
         let first = *self.digests.entry(it.height).or_insert(it.digest);
         require!(first == it.digest, "one root", "{id} attests to another snapshot at height {}", it.height);
         Ok(())
