@@ -64,3 +64,29 @@ The next tester found three more faults in these rules, so [one invariant](../th
 
 - *Hold back every vote while the question after a gap is open.* A network that can delay the answers beyond the blocks can also delay them for 2.2 s, after which the validator must vote.
 - *A second tally in memory, for an anchor on a device.* It would show a rollback of that device only until the next reboot, and outlasting one is what the device is for. The only memory that every run of a key shares is open to all users.
+
+## Could a new design end the rest?
+
+A model that drilled the operators' work, and wrote none of the code, sketched three designs. Each case that is left has the same shape: two runs of one key share no memory, and hear nobody who has heard the other. So a cure must give them a memory to share, or make them two keys. No rule of the anchor's can do either.
+
+| design | what it is | size, as guessed |
+|---|---|---|
+| shared volumes | The key, its anchor and its log exist once, and move between machines | a page of the guide |
+| a signer | One process holds the key and its open votes. A node that takes over gets that record and a new generation, and the old one is refused | 1,000 lines, and a round trip and a sync for each vote |
+| an owner's key | A cold key names its member's next voting key with nobody's approval. Voting keys are made in place, and never copied | 800 lines, a new protocol, and seven minutes where a lost disk now costs 13 s |
+
+| case | shared volumes | a signer | an owner's key | why no cheaper cure |
+|---|---|---|---|---|
+| A return to an anchor that a move left | ends it: nothing is left | ends it | ends it: the old key is out of the committee | It is a kill of all, to the letter (D7). A command that deleted the anchor could be forgotten just as `shred` is |
+| Two copies across a partition | ends it, if only one machine can attach them | ends it | ends it | The copy is a lost machine's replacement, which must vote with only its key (D354) |
+| A second `init` on a new machine | ends it: the key comes with its anchor | ends it | ends it: the key cannot get there | It is a late founder (D351) |
+| A rollback of the anchor's device or folder | no | moves it to the signer's disk | no | The run reads the bytes that it once truly read. It takes a counter that cannot go back, as in a TPM, which cannot be written for each vote |
+| A rollback of the machine with its memory | no | ends it, unless the signer is rolled back | no | The process does not even start again |
+
+**Built:** the first, as [a guide](../../docs/guide/moving.md#a-standby). That model saw such a standby vote in 1.3 s on a chain that needed it, where one with a copy 2 s old had not voted after 90 s. `a_standby_that_takes_over_the_volumes_…` pins it, under another boot id and host name. No real volume was moved in either.
+It takes away the reason to keep a second copy. It cannot stop anyone from making one, so the row stays among the known issues.
+
+**Not built.**
+
+- *The signer, and the owner's key.* They end the first three cases only if a key can no longer be a file that its operator copies. Both withdraw D354, and neither is small. The owner's key is the better one, for it also ends forgery by retired keys. An operator can have its effect on a move today, by [replacing the key](../../docs/guide/admitting.md), at the price of the others' approvals.
+- *An anchor on the data's own disk, sealed to its serial number.* It spares `confirm` after a power cut, but ends no case here, and adds one: a volume that is reverted in place keeps its serial number.

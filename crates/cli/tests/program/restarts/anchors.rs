@@ -125,6 +125,18 @@ fn an_anchor_on_a_device_outlasts_a_reboot_and_tells_copies() {
     chain.lack_logs(0..1);
 }
 
+/// The volumes move whole, so no anchor and no log stays behind to which the key could return.
+#[test]
+fn a_standby_that_takes_over_the_volumes_of_data_and_anchor_votes_with_no_operator() {
+    let (mut chain, _device) = stopped_with_a_device();
+    let other_name = "echo standby > name && mount --bind name /proc/sys/kernel/hostname";
+    if start_after(&mut chain, &format!("{OTHER_BOOT_ID} && {other_name}")) {
+        chain.needs_no_operator(0);
+        chain.goes_on();
+        eventually("it has another name", || chain.folder.read("v0/data/machine").starts_with("standby"));
+    }
+}
+
 #[test]
 fn an_anchor_in_memory_vouches_for_nothing_under_another_boot_id_but_still_refuses_init() {
     let mut chain = Chain::launched(1);
