@@ -615,6 +615,8 @@ The first 47 are numbered by their harm, worst first. Those that are still open 
 - [427. Books kept from webhooks drifted](bugs/bug-427-webhooks-had-no-fee.md)
 - [428. `OPTIONS /health` passed on an unhealthy node](bugs/bug-428-health-by-options.md)
 - [429. A core dump had the secret keys](bugs/bug-429-keys-in-core-dumps.md)
+- [441 to 443, and 445. Dates of several widths, a consent that needed a key file, and two false messages](bugs/bug-441-small-faults-for-merchants.md)
+- [437 to 440. Four failures in containers and on other kernels that named no cause](bugs/bug-437-causes-that-were-hidden.md)
 - [448. `pay` ignored `--restored yes`, and paid a line again](bugs/bug-448-restored-was-ignored.md)
 - [460. A fence that was logged again moved into the next epoch](bugs/bug-460-a-repeated-fence-crosses-a-boundary.md)
 - [461. A validator served a forged copy of `shares/`](bugs/bug-461-a-forged-copy-of-the-shares.md)

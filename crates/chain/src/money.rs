@@ -87,7 +87,8 @@ impl Issuer {
         }
     }
 
-    fn has_consented(&self, chain_id: &Hash, previous: &Hash) -> bool {
+    /// Whether its `consent` is good for a proposal that follows the epoch with the hash `previous`.
+    pub fn has_consented(&self, chain_id: &Hash, previous: &Hash) -> bool {
         let message = Domain::Issuer.message(chain_id, previous);
         self.consent.is_some_and(|consent| {
             verify(&Signed { key: &self.address.0, signature: &consent.0, message: &message })

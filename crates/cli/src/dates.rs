@@ -64,10 +64,14 @@ pub(crate) fn doubt(time: &BlockTime) -> String {
     }
 }
 
+/// Always of one width, so that dates sort as text.
 pub(crate) fn date(unix_ms: UnixMs) -> String {
-    let since = Duration::from_millis(unix_ms).try_into().ok();
+    let since = Duration::from_secs(unix_ms / 1000).try_into().ok();
     let date = since.and_then(|since| UtcDateTime::UNIX_EPOCH.checked_add(since)?.format(&Rfc3339).ok());
-    date.unwrap_or_else(|| "after the year 9999".to_owned())
+    date.map_or_else(
+        || "after the year 9999".to_owned(),
+        |it| it.replace('Z', &format!(".{:03}Z", unix_ms % 1000)),
+    )
 }
 
 /// When a day in UTC begins, or an instant.
@@ -98,4 +102,10 @@ fn a_day_is_whole_and_an_instant_needs_its_zone() {
     for text in ["01/02/2027", "2027-02-30", "2027-02-01T09:00:00", "20270201", ""] {
         assert!(start_of(text).is_err(), "{text}");
     }
+}
+
+#[test]
+fn dates_have_one_width_and_so_sort_as_text() {
+    let dates = ["00.000", "00.007", "00.440", "01.956"].map(|it| format!("1970-01-01T00:00:{it}Z"));
+    assert_eq!([0, 7, 440, 1_956].map(date), dates);
 }

@@ -138,7 +138,15 @@ pub fn run() -> ExitCode {
 }
 
 impl Command {
+    fn handles_signals(&self) -> bool {
+        use Command::{Devnet, Follow, Pay, Run, Submit, Transfer};
+        matches!(self, Devnet(_) | Follow(_) | Pay(_) | Run(_) | Submit(_) | Transfer(_))
+    }
+
     fn run(self, out: Output) -> Result<ExitCode> {
+        if !self.handles_signals() {
+            signals::end_on_signals_as_first_process()?;
+        }
         match self {
             Self::Devnet(command) => block_on(command.run(out)),
             // A run that cannot even begin knows nothing of earlier attempts.

@@ -1,7 +1,7 @@
 //! Signing with no network, as on a machine that holds a key and nothing else.
 
 use std::num::NonZeroU64;
-use std::path::PathBuf;
+use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result};
 use base64::prelude::{BASE64_STANDARD, Engine};
@@ -113,12 +113,16 @@ pub(crate) struct Attach {
 impl Attach {
     pub(crate) fn run(self) -> Result<()> {
         let payment = files::read_json(&self.payment, "an unsigned payment")?;
-        let signature = parse_signature(&files::read_bytes(&self.signature)?).with_context(|| {
-            format!("{} does not hold 64 bytes, as they are or in hex or base64", self.signature.display())
-        })?;
+        let signature = read_signature(&self.signature)?;
         let transfer = attach(&files::read_chain(&self.genesis.path)?, payment, signature)?;
         print(&serde_json::to_string(&transfer)?)
     }
+}
+
+pub(crate) fn read_signature(path: &Path) -> Result<Signature> {
+    parse_signature(&files::read_bytes(path)?).with_context(|| {
+        format!("{} does not hold 64 bytes, as they are or in hex or base64", path.display())
+    })
 }
 
 /// The three forms differ in length.

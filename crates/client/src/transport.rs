@@ -32,11 +32,39 @@ const MOST_LOSSES: u32 = 60;
 const LOSS_INTERVAL: Duration = Duration::from_millis(50);
 
 /// Trusts the system's certificates, or those that `SSL_CERT_FILE` names. They are read once, and only if needed.
-static SYSTEM_TRUST: LazyLock<Arc<ClientConfig>> = LazyLock::new(|| {
-    let mut roots = RootCertStore::empty();
-    roots.add_parsable_certificates(rustls_native_certs::load_native_certs().certs);
-    trusting(roots)
+static SYSTEM_TRUST: LazyLock<Trust> = LazyLock::new(|| {
+    let (found, mut roots) = (rustls_native_certs::load_native_certs(), RootCertStore::empty());
+    let (count, _) = roots.add_parsable_certificates(found.certs);
+    let source = match ["SSL_CERT_FILE", "SSL_CERT_DIR"].into_iter().find(|it| std::env::var_os(it).is_some())
+    {
+        Some(variable) => format!("{variable} replaces the system's authorities, and gives {count} in PEM"),
+        None => format!("the system has {count} authorities, and SSL_CERT_FILE can name others"),
+    };
+    let failure = found.errors.first().map(|it| format!(": {it}")).unwrap_or_default();
+    Trust { config: trusting(roots), origin: format!("{source}{failure}") }
 });
+
+struct Trust {
+    config: Arc<ClientConfig>,
+    /// Where its authorities have come from, for whoever wonders why a certificate is refused.
+    origin: String,
+}
+
+/// Adds the likely cause to a refusal of a certificate. Only its text is left of the error, which several layers have wrapped.
+fn unreachable(error: impl std::error::Error) -> Fault {
+    let advice = |cause: &str| match cause {
+        _ if cause.contains("CaUsedAsEndEntity") => Some("the server's own certificate must have CA:FALSE"),
+        _ if cause.contains("UnknownIssuer") => Some(SYSTEM_TRUST.origin.as_str()),
+        _ => None,
+    };
+    match Fault::unreachable(error) {
+        Fault::Unreachable(cause) => Fault::Unreachable(match advice(&cause) {
+            Some(advice) => format!("{cause}; {}", advice.replace(char::is_control, "?")),
+            None => cause,
+        }),
+        other => other,
+    }
+}
 
 pub(crate) type Outgoing = BoxBody<Bytes, Infallible>;
 
@@ -91,7 +119,7 @@ impl Pool {
         tcp.set_nodelay(true);
         tcp.set_connect_timeout(Some(CONNECT_TIMEOUT));
         tcp.enforce_http(false);
-        let trust = if tls { SYSTEM_TRUST.clone() } else { trusting(RootCertStore::empty()) };
+        let trust = if tls { SYSTEM_TRUST.config.clone() } else { trusting(RootCertStore::empty()) };
         let http = Client::builder(TokioExecutor::new())
             .pool_timer(TokioTimer::new())
             .pool_idle_timeout(IDLE_CONNECTION)
@@ -110,7 +138,7 @@ impl Pool {
             .insert(USER_AGENT, HeaderValue::from_static(concat!("tidewater/", env!("CARGO_PKG_VERSION"))));
         let connection = capture_connection(&mut request);
         self.losses.lock().admit()?;
-        let response = self.http.request(request).await.map_err(Fault::unreachable);
+        let response = self.http.request(request).await.map_err(unreachable);
         self.losses.lock().on_outcome(response.as_ref().err().cloned());
         let response = response?;
         let peer = response.extensions().get::<HttpInfo>().map(|ends| ends.remote_addr().ip());

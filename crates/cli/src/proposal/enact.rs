@@ -218,7 +218,7 @@ fn standing(which: &str, committee: &Committee, signers: &Signers) -> String {
 
 async fn report(
     client: &Client,
-    &Epoch { number, hash, first_height, .. }: &Epoch,
+    &Epoch { number, hash, first_height, ref committee, .. }: &Epoch,
     out: Output,
 ) -> Result<()> {
     let boundary_height = first_height - 1;
@@ -232,9 +232,10 @@ async fn report(
         ),
         Err(_) => String::new(),
     };
-    let words = format!(
-        "Enacted. Epoch {number} begins after height {boundary_height}{when}.\nIts hash is {hash}\n\
-         New keys should be running by then. Old ones must run until `tidewater status` says that they may stop."
-    );
+    let mut words =
+        format!("Enacted. Epoch {number} begins after height {boundary_height}{when}.\nIts hash is {hash}");
+    if client.chain().epoch_at_height(boundary_height).committee.ids().ne(committee.ids()) {
+        words += "\nNew keys should be running by then. Old ones must run until `tidewater status` says that they may stop.";
+    }
     out.show(&words, &json!({ "epoch": number, "hash": hash, "boundary_height": boundary_height }))
 }

@@ -76,6 +76,6 @@ fn verify_shows_both_ends_of_a_date_while_a_leap_is_proposed() {
     folder.write("genesis.json", &vectors["genesis"]);
     folder.write("paid.json", &vectors["receipts"][0]["input"]);
     let (words, data) = (folder.ok("verify paid.json"), folder.json("verify paid.json"));
-    assert!(words.contains("between 1970-01-01T00:00:00.8Z and 2027-01-15T08:00:00.4Z"), "{words}");
+    assert!(words.contains("between 1970-01-01T00:00:00.800Z and 2027-01-15T08:00:00.400Z"), "{words}");
     assert_eq!([&data["earliest_ms"], &data["latest_ms"]], [800, 1_800_000_000_400u64]);
 }

@@ -89,3 +89,24 @@ fn a_public_key_in_pem_is_read_as_windows_saves_it() {
     });
     assert_eq!(rest, [plain.clone(), plain]);
 }
+
+#[test]
+fn a_key_that_is_elsewhere_consents_to_be_the_issuer() {
+    let (folder, port) = (Folder::new(), free_ports(2));
+    let (_devnet, tool) = (folder.devnet(1, port), Module(&folder));
+    tool.run("openssl genpkey -algorithm ed25519 -out bank.pem");
+    tool.run("openssl pkey -in bank.pem -pubout -out bank.pub");
+    let (bank, api) = (folder.ok("address --public-key bank.pub"), format!("--api 127.0.0.1:{port}"));
+    folder.ok(&format!("consent --unsigned --from {bank} --message message.bin {api}"));
+    let consent = format!("consent --from {bank} --signature signature.bin {api}");
+    tool.run("openssl pkeyutl -sign -rawin -inkey bank.pem -in bank.pub -out signature.bin");
+    folder.fails(&consent, &["not that account's signature"]);
+    tool.run("openssl pkeyutl -sign -rawin -inkey bank.pem -in message.bin -out signature.bin");
+    folder.write("consent.json", folder.ok(&consent));
+    let proposal = folder.ok(&format!("propose --issuer consent.json --max-supply 5000000000 {api}"));
+
+    folder.write("proposal.json", proposal);
+    folder.ok(&format!("approve proposal.json --key validator-0/validator.key --out 0.approval --yes {api}"));
+    let said = folder.ok(&format!("enact proposal.json 0.approval {api}"));
+    assert!(said.contains("Enacted") && !said.contains("keys"), "no key changes, but: {said}");
+}

@@ -48,3 +48,17 @@ async fn a_payment_goes_through_a_trusted_proxy_and_no_other() {
     }
     assert_eq!(folder.json(&format!("balance {bob} --api 127.0.0.1:{port}"))["balance"], "1000000107");
 }
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 1)]
+async fn a_refused_certificate_comes_with_what_became_of_ssl_cert_file() {
+    let (folder, silent) = (Folder::new(), TcpListener::bind("127.0.0.1:0").await.unwrap());
+    let (port, _) = proxy(silent.local_addr().unwrap().port()).await;
+    let another = rcgen::generate_simple_self_signed(["elsewhere".to_owned()]).unwrap().cert;
+    std::fs::write(folder.path("binary.der"), another.der()).unwrap();
+    for (file, words) in [("mistyped.pem", "No such file"), ("binary.der", "gives 0 in PEM")] {
+        let mut command = folder.command(&format!("status --api https://localhost:{port}"));
+        let output = command.env("SSL_CERT_FILE", file).output().unwrap();
+        let said = String::from_utf8([output.stdout, output.stderr].concat()).unwrap();
+        assert!(said.contains("SSL_CERT_FILE replaces the system's") && said.contains(words), "{said}");
+    }
+}
