@@ -112,9 +112,14 @@ impl Chain {
         budget.saturating_mul(limit.into()) / DEFAULT_BLOCK_LIMIT as u64
     }
 
-    /// The time from one block to the next: Δ_block.
+    /// The rules of the latest epoch that is known, which need not have begun. They are for waits and estimates, and judge no block.
+    pub fn latest_rules(&self) -> &Rules {
+        &self.latest_epoch().rules
+    }
+
+    /// Their time from one block to the next.
     pub fn slot_time(&self) -> Duration {
-        Duration::from_millis(self.genesis.parameters.slot_ms.into())
+        self.latest_rules().slot_time()
     }
 
     /// Validators certify a snapshot at every height that is a multiple of this: half the replay window, within bounds.

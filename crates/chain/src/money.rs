@@ -137,7 +137,7 @@ impl Money {
     /// The rules of a genesis with these fields.
     pub fn of_genesis(protocol: u16, least_balance: u64, settings: &[Parameter]) -> Result<Self, MoneyError> {
         require(
-            protocol > 1 || settings.is_empty(),
+            !crate::predates_epochs(protocol) || settings.is_empty(),
             "a fee, an issuer, a cap on accounts and a currency need protocol 2",
         )?;
         let mut subjects = HashSet::new();

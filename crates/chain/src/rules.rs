@@ -75,7 +75,7 @@ impl Rules {
 
     /// Whether this build can execute their blocks. Otherwise it can only check proofs of them.
     pub fn is_known(&self) -> bool {
-        self.protocol <= PROTOCOL
+        PROTOCOLS.contains(&self.protocol)
     }
 
     pub(crate) fn require_known(&self) -> Result<(), ProposalError> {
@@ -113,12 +113,17 @@ impl Rules {
     }
 }
 
+/// [`Rules::predates_epochs`], for one who has only the version.
+pub fn predates_epochs(protocol: u16) -> bool {
+    protocol < 2
+}
+
 /// What the versions differ in.
 impl Rules {
     /// Whether these are the rules of release 0.1.0, which knows no epochs, no settings and no other block limit. Only a chain's
     /// first epoch can have them.
     pub fn predates_epochs(&self) -> bool {
-        self.protocol < 2
+        predates_epochs(self.protocol)
     }
 
     /// Whether the change that this epoch announces commits to the root of all earlier headers.

@@ -73,7 +73,7 @@ pub struct TimeRule {
 impl TimeRule {
     /// Whether a time that is far ahead can come back. Under protocol 1 it cannot.
     pub fn may_leap_back(&self) -> bool {
-        self.protocol >= 2
+        !crate::predates_epochs(self.protocol)
     }
 
     /// The time of a block in `slot` on `parent`, whose leader's clock reads `clock_ms`.

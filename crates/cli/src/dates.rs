@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use anyhow::{Context, Result, ensure};
-use tidewater_chain::{BlockTime, PROTOCOL, UnixMs};
+use tidewater_chain::{BlockTime, PROTOCOL, UnixMs, predates_epochs};
 use time::format_description::well_known::Rfc3339;
 use time::{OffsetDateTime, UtcDateTime};
 
@@ -34,8 +34,8 @@ impl Start {
     ///
     /// The median is the same for every operator, and no minority of clocks moves it. See journal/leap-back.md.
     pub(crate) fn start_ms(self, made_ms: impl Iterator<Item = Option<UnixMs>>) -> Result<UnixMs> {
-        let start_ms = match (self.start_ms, self.protocol) {
-            (Some(0) | None, 1) => return Ok(0),
+        let start_ms = match (self.start_ms, predates_epochs(self.protocol)) {
+            (Some(0) | None, true) => return Ok(0),
             (Some(given), _) => given,
             (None, _) => {
                 let mut times: Vec<_> = made_ms.collect::<Option<_>>().context(

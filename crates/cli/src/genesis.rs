@@ -75,8 +75,9 @@ impl Assemble {
         let is_capped = self.money.issuer.is_some() || self.money.rules.max_accounts.is_some();
         let (least_balance, fundable) =
             choose_least_balance(self.least_balance.or(is_capped.then_some(1)), &allocations)?;
-        let settings =
-            self.money.settings(self.start.protocol > 1 && fundable > DEFAULT_MAX_ACCOUNTS.into())?;
+        let settings = self.money.settings(
+            !tidewater_chain::predates_epochs(self.start.protocol) && fundable > DEFAULT_MAX_ACCOUNTS.into(),
+        )?;
         let Self { slot_ms, relay_cap_percent, replay_window, block_transfers, .. } = self;
         let parameters = Parameters {
             slot_ms,

@@ -198,6 +198,6 @@ impl Client {
 
     /// How many blocks the chain makes in `time`, if no slot is skipped.
     pub(crate) fn blocks_in(&self, time: Duration) -> Height {
-        (time.as_millis() / self.chain().slot_time().as_millis()) as Height
+        self.chain().latest_rules().slots_in(time)
     }
 }

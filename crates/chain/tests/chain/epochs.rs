@@ -523,3 +523,11 @@ pub(crate) fn rival_file() -> Vec<u8> {
     let rival = change_cases().into_iter().find(|case| case.2 == Err(EpochError::Rival(1))).unwrap();
     TEST.chain.epochs_file_of([&rival.1.1])
 }
+
+#[test]
+fn an_epochs_rules_turn_time_into_whole_slots_and_back() {
+    let rules = Rules { slot_ms: 150, ..*THREE.chain.rules(1) };
+    let ms = std::time::Duration::from_millis;
+    assert_eq!([149, 150, 60_000].map(|span| rules.slots_in(ms(span))), [0, 1, 400]);
+    assert_eq!([400, u64::MAX].map(|slots| rules.time_of(slots)), [ms(60_000), ms(u64::MAX)]);
+}

@@ -88,7 +88,7 @@ impl Payout {
         let client = self.connection.client()?;
         let timing = Timing::of(client.chain());
         // A transfer may live for a whole replay window.
-        let life = client.chain().slot_time() * client.chain().replay_window() as u32;
+        let life = client.chain().latest_rules().time_of(client.chain().replay_window());
         let submit =
             self.timeout.map_or(timing.submit.max(life * 3 / 2), |it| Duration::from_secs(it.into()));
         let client = client.with_timing(Timing { submit, ..timing });

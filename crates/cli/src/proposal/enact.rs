@@ -162,7 +162,8 @@ async fn await_earlier_change(client: &Client, out: Output) -> Result<()> {
         sleep(patience).await;
         let answer = client.height().await;
         // A validator that leaves with that change gives its last height shortly before the boundary.
-        let is_near = client.chain().slot_time().mul_f64((first_height - height) as f64) <= request;
+        let is_near =
+            client.chain().epoch_at_height(first_height - 1).rules.time_of(first_height - height) <= request;
         let limit = if is_near { request * 2 } else { submit };
         match answer {
             Ok(now) if now > height => (height, rose_at) = (now, Instant::now()),
@@ -227,7 +228,12 @@ async fn report(
         Ok(blocks) => format!(
             ", in about {}",
             crate::output::time(
-                client.chain().slot_time().mul_f64(blocks as f64).max(Duration::from_secs(1))
+                client
+                    .chain()
+                    .epoch_at_height(first_height - 1)
+                    .rules
+                    .time_of(blocks)
+                    .max(Duration::from_secs(1))
             )
         ),
         Err(_) => String::new(),

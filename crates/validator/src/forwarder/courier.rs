@@ -81,6 +81,10 @@ impl Courier {
         }
     }
 
+    pub(super) fn begin_epoch(&mut self, full_block: usize, timing: Timing) {
+        (self.full_block, self.timing) = (full_block, timing);
+    }
+
     pub(super) fn push_new(&mut self, now: Time, id: TransferId, is_piled: bool) {
         self.arrivals.truncate(self.full_block - 1);
         self.arrivals.push_front(now);

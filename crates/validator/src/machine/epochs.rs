@@ -523,6 +523,7 @@ impl Validator {
             (signing.led, signing.witness_from) =
                 (signing.led.max(first_slot - 1), signing.witness_from.max(first_slot));
         }
+        self.cx.timing = crate::policy::Timing::of(&next.rules);
         let draws = Draws {
             spread: self.cx.timing.tick.mul_f32(self.cx.rng.random()),
             intake_seed: self.cx.rng.random(),
@@ -534,7 +535,7 @@ impl Validator {
         self.crossing.previous = (!has_retired).then_some((previous, self.cx.now));
         self.reseat();
         self.blocks.begin_epoch(&mut self.cx, committee, (boundary.slot, first_slot));
-        self.forwarder.begin_epoch(committee);
+        self.forwarder.begin_epoch(committee, &next.rules);
         self.barrier.begin_epoch();
         self.cx.effects.note(Note::Activated(next.number));
         let joined = self.lifecycle.cross(&mut self.cx, (committee, first_slot), &log);

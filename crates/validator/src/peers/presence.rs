@@ -84,6 +84,11 @@ impl Presence {
         self.peers[peer].returning = Some((from, now));
     }
 
+    /// Takes an epoch's waits, but for the silence, which [`Self::survey`] sets.
+    pub(super) fn set_timing(&mut self, timing: Timing) {
+        self.timing = Timing { silence: self.timing.silence, ..timing };
+    }
+
     /// Adds up the stake that is heard, and takes how long a `silence` now is. To be called on every tick.
     pub(super) fn survey(&mut self, now: Time, committee: &Committee, silence: Duration) {
         self.timing.silence = silence;
