@@ -47,21 +47,29 @@ def begin_payout(box: Sandbox) -> None:
     """Returns when some lines have receipts, some are paid and have none, and the rest are unpaid."""
     payee = box.run("tidewater address test-payee.key").strip()
     (box.folder / "wages.csv").write_text("".join(f"{payee},{amount},{f'wage {amount}' * (amount % 2)}\n" for amount in AMOUNTS))
-    assert box.attempt(f"{PAY} --timeout 2").returncode == 3, "the payout was not cut off"
+    box.run(f"{PAY} --dry-run --json | jq -r .id > wages.id")
+    assert box.attempt(f"{PAY} --id $(cat wages.id) --timeout 2").returncode == 3, "the payout was not cut off"
     assert any(box.folder.glob("wages.journal/receipts/*")), "no line has a receipt"
     with_receipts = wages(box, "?min_height=0")
     eventually("more lines to be paid", lambda: wages(box, "?min_height=0") > with_receipts)
 
 
-def finish_payout(box: Sandbox) -> None:
-    assert 0 < wages(box) < sum(AMOUNTS), "the fixture's payout is not half done"
+def ways_to_finish(box: Sandbox) -> tuple[str, str]:
+    """The command that finishes the payout, and the one that repeats it. Release 0.2.0 gave it no id."""
+    if (box.folder / "wages.id").exists():
+        return (f"{PAY} --id $(cat wages.id)",) * 2
     old = box.attempt(PAY)
     option = re.search(r"--id [0-9a-f-]+", old.stderr)
     assert old.returncode == 3 and option, "the old command does not print the payout's id"
     named = f"{PAY} {option[0]}"
     doubt = box.attempt(named)
     assert doubt.returncode == 3 and "--claim-unmarked" in doubt.stderr, "it counts transfers that may be another payout's"
-    for command in (f"{named} --claim-unmarked", named):
+    return f"{named} --claim-unmarked", named
+
+
+def finish_payout(box: Sandbox) -> None:
+    assert 0 < wages(box) < sum(AMOUNTS), "the fixture's payout is not half done"
+    for command in ways_to_finish(box):
         box.run(command)
         assert wages(box) == sum(AMOUNTS), "the payout did not pay each line once"
     with (box.folder / "wages.journal/results.csv").open(encoding="utf-8-sig") as file:
