@@ -33,6 +33,7 @@ The old committee must be believed then, and no tie exists yet. But its keys can
 
 **The choice** is a grace on the reader's own clocks, in `client/src/grace.rs`. It begins when a node tells of the change, since that node could as well have hidden it. Every height that is proven, and every survey of the nodes, can only shorten it. Only a healthy majority of at least two, which names the same boundary, can extend it, and that survey waits for the slow, because the leavers may be a majority of the list.
 The longer of the monotonic and the wall clock counts, so a machine that was suspended does not resume its grace.
+`restore` has no such limit. It is needed in just such a stall, and the validator ties each block by itself.
 
 **What is left.** The grace outlasts the boundary by up to ten seconds, or with one node by as long as the blocks that were left when it last heard a true height. A reader whose honest nodes all lag gets a longer one from them. Keys must leak within that time, and the reader must hear no honest node that is up to date. In 0.3.0 honest nodes that were `busy` stopped such a forgery, and dead ones never did.
 A committee that only the sum of several changes retires is believed until the reader learns that the last has begun, or its grace ends.

@@ -36,6 +36,7 @@ pub struct Epochs {
     begun_at: AtomicU64,
     /// Its lock is held while a change is added.
     grace: Mutex<Grace>,
+    is_grace_endless: bool,
     /// Each node is asked by one caller at a time, and none waits for another node.
     turns: Mutex<HashMap<Arc<Location>, Arc<tokio::sync::Mutex<()>>>>,
 }
@@ -44,13 +45,21 @@ impl Epochs {
     /// Goes on from what `chain` knows.
     pub fn new(chain: Arc<Chain>) -> Self {
         let (begun_at, grace, turns) = Default::default();
-        Self { chain, trusted: None, memory: None, begun_at, grace, turns }
+        Self { chain, trusted: None, memory: None, begun_at, grace, is_grace_endless: false, turns }
     }
 
     /// Takes only changes that lead to the epoch with this `hash`, which must have begun. Keys that were retired by then can
     /// forge no later height. No answer is given until some node, or a file, has supplied those changes.
     pub fn trusting(self, hash: Option<Hash>) -> Self {
         Self { trusted: hash, ..self }
+    }
+
+    // Off by default. It lets blocks be read through a stall between the announcement of a retirement and its boundary. It is off
+    // because retired keys can replay that time. Turn it on only if another ties each block, as the validator does for `restore`.
+    // See journal/readers-and-retired-keys.md.
+    /// Believes a committee until a node proves that it has retired, however long ago that was announced.
+    pub fn with_endless_grace(self) -> Self {
+        Self { is_grace_endless: true, ..self }
     }
 
     /// Keeps the epochs that have begun in `file`, and takes those that are there. Guard it like the genesis.
@@ -111,7 +120,11 @@ impl Epochs {
     pub fn present(&self) -> &Epoch {
         let grace = self.grace.lock();
         let (latest, begun) = (self.chain.latest_epoch(), self.begun());
-        if latest.number > begun.number && grace.lasts(latest) { begun } else { latest }
+        if latest.number > begun.number && (self.is_grace_endless || grace.lasts(latest)) {
+            begun
+        } else {
+            latest
+        }
     }
 
     /// The latest epoch, if it retires the committee before, and is not known to have begun.

@@ -63,7 +63,8 @@ fn founders_are_told_to_stay_until_their_successors_hold_the_old_blocks() {
     (0..2).for_each(|id| chain.switch_off_when_told(id));
     (2..4).for_each(|id| chain.gives_back(id, &receipt));
     chain.pay(2, "new.json");
-    chain.verifies(&["old.json", "new.json"]);
+    chain.verifies(&["new.json"]);
+    chain.renews("old.json");
 }
 
 #[test]
@@ -101,6 +102,9 @@ fn every_old_block_and_receipt_comes_back_after_every_founder_has_gone() {
             (&receipt["transfer"], &receipt["block"]["header"])
         );
         chain.folder.write("found.json", found.to_string());
+        chain.renews(file);
+        // A node renews it by itself only where a root of history covers the block.
+        chain.folder.ok(&format!("renew found.json --epochs epochs.copy {}", chain.api()));
         chain.verifies(&["found.json"]);
     }
 }

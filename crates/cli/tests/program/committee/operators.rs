@@ -96,6 +96,15 @@ impl Chain {
         receipts.iter().for_each(|it| drop(self.folder.ok(&format!("verify {it} --epochs epochs.copy"))));
     }
 
+    /// The same for the receipt of a retired committee, which passes only once it is renewed.
+    pub(super) fn renews(&self, receipt: &str) {
+        self.folder.ok(&format!("epochs --out epochs.copy {}", self.api()));
+        let verdict = self.folder.run(&format!("verify {receipt} --epochs epochs.copy"));
+        assert_eq!(verdict.status.code(), Some(5), "{verdict:?}");
+        self.folder.ok(&format!("renew {receipt} --epochs epochs.copy {}", self.api()));
+        self.verifies(&[receipt]);
+    }
+
     /// The rows of `tidewater validators`, as `id` gives them.
     pub(super) fn members(&self, id: u16) -> Vec<Value> {
         let mut table = Value::Null;

@@ -236,6 +236,28 @@ async fn payments_go_on_between_a_retirements_announcement_and_its_boundary() {
     }
 }
 
+#[tokio::test]
+async fn a_reader_whose_blocks_are_checked_again_goes_on_through_a_stall_before_the_boundary() {
+    let stage = founded();
+    announce_retirement(&stage);
+    let node = vec![stage.world.serve(Conduct::Frank).await];
+    assert_eq!(fault(informed(&stage, node.clone(), 100).proof(2).await), Fault::Untied);
+    let client = Client::with_epochs(from_file(&stage).with_endless_grace().into(), node);
+    assert_eq!(client.proof(2).await, Ok(stage.world.block(2).map(|it| it.proof)));
+}
+
+#[tokio::test]
+async fn a_balance_since_a_height_waits_for_news_of_a_retirement_from_the_slower_of_two_nodes() {
+    let (stage, fork, _) = replayed();
+    let patience = Duration::from_secs(3);
+    let slow = stage.world.serve(Conduct::Slow(patience + patience / 10)).await;
+    let client =
+        Client::with_epochs(fresh(&stage).into(), vec![fork.world.serve(Conduct::Honest).await, slow]);
+    let client = client.with_timing(Timing { patience, request: patience * 8, submit: patience * 100 });
+    let height = client.proven_balance_since(&shop(), 2, None).await.map(|it| it.1.snapshot.height());
+    assert_eq!(height, Ok(stage.world.height()));
+}
+
 /// The founders replay the true announcement, and then go their own way.
 #[tokio::test]
 async fn a_forger_that_hides_only_the_boundary_is_not_believed_even_by_a_majority() {
