@@ -20,6 +20,7 @@ from tidewater import (
     Expired,
     Invalid,
     Key,
+    NotProven,
     Order,
     Receipt,
     Unanswered,
@@ -57,6 +58,13 @@ class Devnet(unittest.IsolatedAsyncioTestCase):
         self.chain = Chain((self.folder / "genesis.json").read_text())
         self.client = Client(self.chain, STARTED["apis"])
         self.alice, self.shop = Key.from_file(self.folder / "alice.key"), new_key()
+
+    async def test_renewal_keeps_a_receipt_that_passes_and_calls_an_altered_one_forged(self):
+        receipt = await self.client.submit(await self.client.sign(self.alice, Order(self.shop.address, 7777)))
+        self.assertEqual((await self.client.renew(receipt.to_json())).to_json(), receipt.to_json())
+        with self.assertRaises(NotProven) as refusal:
+            await self.client.renew(receipt.to_json().replace('"7777"', '"7778"'))
+        self.assertEqual(refusal.exception.codes, {"forged"})
 
     async def pay(self, receiver, amount, reference=None):
         return await self.client.submit(await self.client.sign(self.alice, Order(receiver, amount, reference)))

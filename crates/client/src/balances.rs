@@ -152,6 +152,10 @@ impl Client {
         since: Height,
         grace: Option<Duration>,
     ) -> Result<(u64, BalanceProof), Error> {
+        // A caller who gives a grace has bounded the wait.
+        if grace.is_none() {
+            self.refresh_epochs().await;
+        }
         let question = |validator| self.balance_proof_from(validator, address);
         let wait = |answers: &[&(u64, BalanceProof)]| {
             let recent = answers.iter().filter(|it| it.1.snapshot.height() >= since).count();

@@ -6,7 +6,7 @@ use std::sync::Arc;
 use anyhow::{Context, Result, anyhow, bail};
 use tidewater_api::{Code, FinalBlock};
 use tidewater_chain::{Chain, EpochChangeProof, FinalityProof, Height};
-use tidewater_client::{Client, Endpoint, Error, within};
+use tidewater_client::{Client, Endpoint, Epochs, Error, within};
 
 use super::{PATIENCE, PAUSE};
 use crate::cold::Reader;
@@ -26,7 +26,8 @@ impl Sources {
     pub(super) fn new(chain: Chain, nodes: Vec<Endpoint>, folder: Option<&Path>) -> Result<Self> {
         let chain = Arc::new(chain);
         let folder = folder.map(|it| Reader::open(it, chain.clone())).transpose()?.map(Arc::new);
-        Ok(Self { client: Client::new(chain, nodes.clone()), nodes, folder })
+        let epochs = Epochs::new(chain).with_endless_grace();
+        Ok(Self { client: Client::with_epochs(epochs.into(), nodes.clone()), nodes, folder })
     }
 
     /// Fails unless some source answers, and is of this chain.

@@ -53,6 +53,7 @@ fn a_retired_committees_receipt_is_valid_only_once_renewed_and_a_forged_one_neve
     for (file, options) in [("true", ""), ("false", ""), ("false", &*format!("--trusted-hash {hash}"))] {
         ends(folder, &format!("verify {file}.json {options}"), 5, "untied");
     }
+    ends(folder, "verify true.json --not-before 9000", 1, "failed");
     let before = ["true.json", "false.json"].map(|file| folder.read(file));
     ends(folder, &format!("renew true.json --api 127.0.0.1:{}", chain.port(0)), 1, "unanswered");
     ends(folder, &format!("renew false.json {api}"), 1, "forged");
@@ -64,6 +65,10 @@ fn a_retired_committees_receipt_is_valid_only_once_renewed_and_a_forged_one_neve
         assert_eq!(folder.json(&format!("renew {file} {api}"))["renewed"], renewed);
         folder.ok(&format!("verify {file} --trusted-hash {hash}"));
     }
+    assert!(
+        folder.read("true.json").contains("\"history\""),
+        "it is renewed by headers, though a root covers it"
+    );
     folder.ok(&format!("renew late.json --out renewed.json {api}"));
     folder.ok("verify renewed.json");
 
