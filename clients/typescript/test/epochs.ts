@@ -8,6 +8,7 @@ import { Account, Chain, epochsFile, extendChain, Invalid, readEpochs, verifyBal
 import { verifyBlock, verifyEvidence, verifyProof, verifyReceipt } from "../src/index.js";
 import { leaf } from "../src/merkle.js";
 import { applyProposal } from "../src/proposal.js";
+import { isRetiredBy } from "../src/retirement.js";
 import { certifiedBy } from "../src/verify.js";
 import { cases, equal, fails, type Suite } from "./expect.js";
 import { everyone, fastFinal, signAs } from "./secrets.js";
@@ -60,6 +61,17 @@ export function epochSuite(vectors: any): Suite {
         equal(hex(EpochChangeProof.bytes(proof)), proof_bytes);
         equal(EpochChangeProof.decode!(new Input(hexToBytes(proof_bytes))), proof);
         equal(signAs([0], chain.message("approval", hexToBytes(approval.proposal))).signature, approval.signature);
+      }
+    },
+    "the stakes at which a committee retires"() {
+      equal(vectors.retirements.length > 0, true, "there are cases");
+      for (const { before, after, retired } of vectors.retirements) {
+        const validators = before.map((stake: number, at: number) => ({ ...vectors.genesis.validators[at], stake }));
+        const chain = new Chain({ ...vectors.genesis, protocol: 2, validators });
+        const changes = after.map((stake: number, member: number) => ({ set_stake: { member, stake } }));
+        const first = chain.epochs[0]!;
+        const next = applyProposal(chain, first, { previous: chain.id, expires: 0, changes }, "");
+        equal(isRetiredBy(first, { ...first, ...next, number: 1 }), retired, `${before} to ${after}`);
       }
     },
     "invalid proposals"() {

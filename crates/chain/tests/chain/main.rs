@@ -16,6 +16,7 @@ mod money;
 mod receipts;
 mod registers;
 mod retirement;
+mod retirement_edges;
 mod schedule;
 mod time;
 mod timeline;

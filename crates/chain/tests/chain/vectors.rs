@@ -274,7 +274,12 @@ pub(crate) fn render(sections: &[(&str, Value)]) -> String {
 
 #[test]
 fn the_published_vectors_are_what_the_code_makes() {
-    let sections = [vectors(), money_vectors(), vec![("later_protocols", later_protocols())]].concat();
+    let sections = [
+        vectors(),
+        money_vectors(),
+        vec![("later_protocols", later_protocols()), ("retirements", crate::retirement_edges::vectors())],
+    ]
+    .concat();
     if std::env::var_os("UPDATE_VECTORS").is_some() {
         std::fs::write(PATH, render(&sections)).unwrap();
     }
