@@ -79,13 +79,13 @@ export function ensureAncestor(block: BlockId, named: BlockId): void {
 }
 
 async function awaitHeader(ties: Ties, tip: Tip, api: Api, height: number): Promise<Header> {
-  for await (const { proof } of api.sparing().stream(`/v1/blocks?from=${height}&transfers=false&${ABRIDGED}`)) {
-    await tip.refreshEpochs();
-    const { header } = await inTurns(checkProof(ties, await ties.complete(api, proof)), api.signal);
-    ensure(header.height === height, "WrongBlock", `this block is not at height ${height}`);
-    return header;
-  }
-  throw new Error(`the stream ends before height ${height}`);
+  // The stream is closed first, for a tie may need its turn at that route.
+  const line = await api.sparing().firstLine(`/v1/blocks?from=${height}&transfers=false&${ABRIDGED}`);
+  if (!line) throw new Error(`the stream ends before height ${height}`);
+  await tip.refreshEpochs();
+  const { header } = await inTurns(checkProof(ties, await ties.complete(api, line.proof)), api.signal);
+  ensure(header.height === height, "WrongBlock", `this block is not at height ${height}`);
+  return header;
 }
 
 async function receiptIn(

@@ -9,6 +9,7 @@ import type { Header } from "./formats.js";
 import type { Api, Json } from "./http.js";
 import type { Epochs } from "./learning.js";
 import { bySignatures } from "./retirement.js";
+import { Shared } from "./sharing.js";
 import { inTurns } from "./steps.js";
 import { ABRIDGED, gapIn } from "./stretches.js";
 import { EpochSurvey, MOST_TILL_WAIT_MS } from "./epoch-survey.js";
@@ -49,6 +50,8 @@ export class Tip {
   /** By URL, the highest block that it has proven for a statement, and the queue of those who need a higher one. */
   readonly #followers = new Map<string, { height: number; turns: Turns }>();
   readonly #survey: EpochSurvey;
+  /** Those who sign within one slot need no later height than the first of them. */
+  readonly #forSigning: Shared<Survey>;
 
   constructor(
     readonly chain: Chain,
@@ -56,6 +59,7 @@ export class Tip {
     readonly epochs: Epochs,
   ) {
     this.#survey = new EpochSurvey(validators, epochs, (api) => this.status(api));
+    this.#forSigning = new Shared((signal) => this.refresh(signal), chain.genesis.parameters.slot_ms);
   }
 
   /** The highest proven height. No answer to a call that begins now may be of a lower one. */
@@ -147,7 +151,7 @@ export class Tip {
 
   /** The last height for a transfer that is signed now. */
   async expiry(signal?: AbortSignal): Promise<number> {
-    const { sightings, isMajority } = await this.refresh(signal);
+    const { sightings, isMajority } = await this.#forSigning.get(signal);
     const missedMs = ({ came, datedAgeMs }: Sighting) => {
       const sinceMs = performance.now() - came;
       // Without a majority this may be a liar's, and as old as its date allows.
