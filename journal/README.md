@@ -241,6 +241,7 @@ A page called *attacked* tells of an attempt to break a design, and is listed af
 - [Trying to get an old answer](read-barrier-attacked.md): random faults against the barrier, misleading files for `verify`, and blocks that `restore` lost
 - [The follower, attacked](follower-attacked.md): statements that skip or stand still, and a flood that starves the checkers
 - [The till, the program and the API, attacked](merchants-attacked.md): second attempts, an index that forgot its start, and a height that grew old
+- [The one door in TypeScript](typescript-door.md): three verifiers, and the end of the vote among nodes
 
 ### Operators
 
@@ -618,6 +619,7 @@ The first 47 are numbered by their harm, worst first. Those that are still open 
 - [429. A core dump had the secret keys](bugs/bug-429-keys-in-core-dumps.md)
 - [441 to 443, and 445. Dates of several widths, a consent that needed a key file, and two false messages](bugs/bug-441-small-faults-for-merchants.md)
 - [437 to 440. Four failures in containers and on other kernels that named no cause](bugs/bug-437-causes-that-were-hidden.md)
+- [436. The Python and TypeScript clients opened sockets without bound](bugs/bug-436-sockets-without-bound.md)
 - [448. `pay` ignored `--restored yes`, and paid a line again](bugs/bug-448-restored-was-ignored.md)
 - [460. A fence that was logged again moved into the next epoch](bugs/bug-460-a-repeated-fence-crosses-a-boundary.md)
 - [461. A validator served a forged copy of `shares/`](bugs/bug-461-a-forged-copy-of-the-shares.md)

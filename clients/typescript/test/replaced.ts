@@ -4,7 +4,8 @@ import type { TestContext } from "node:test";
 import { boundaryAfter } from "../src/chain.js";
 import { hash } from "../src/crypto.js";
 import { hashOf } from "../src/epochs.js";
-import { Hash, Proposal, type EpochChange, type FinalityProof, type Header } from "../src/formats.js";
+import { Hash, Manifest, Proposal } from "../src/formats.js";
+import type { BalanceProof, EpochChange, FinalityProof, Header } from "../src/formats.js";
 import { Account, Chain, extendChain, type Receipt } from "../src/index.js";
 import { growLevels, historyLeaf, leaf, pathIn } from "../src/merkle.js";
 import { atOnce } from "../src/steps.js";
@@ -25,6 +26,7 @@ export interface Conduct {
   /** Answers in its place, if it gives a status and a code. */
   refuse?: (url: URL) => [number, string] | undefined;
   asked?: string[];
+  balance?: BalanceProof;
 }
 
 /** Its block at `paidAt` holds `transfer`. */
@@ -80,7 +82,18 @@ export function replaced(protocol: number, paidAt: number, dateMs = 0) {
     block: signed({ ...receipt.block.header, root: leaf(unpaid) }),
   };
 
-  function answer(url: URL, { height = headers.length, forged, tells = !forged }: Conduct): [number, ...unknown[]] {
+  function balanceAt(height: number): BalanceProof {
+    const { proof } = vectors.balances.find((it: any) => it.valid).input;
+    const manifest = { ...proof.snapshot.manifest, header: headers[height - 1]! };
+    const [{ slot }, digest] = [manifest.header, hash(chain.message("snapshot", Manifest.bytes(manifest)))];
+    const attested = signAs(everyone(chain, slot), chain.message("attestation", Hash.bytes(digest), slot));
+    return { ...proof, snapshot: { manifest, attested } };
+  }
+
+  function answer(
+    url: URL,
+    { height = headers.length, forged, tells = !forged, balance }: Conduct,
+  ): [number, ...unknown[]] {
     const [, , route, name, part] = url.pathname.split("/");
     const [held, from] = [forged ?? receipt, parseInt(url.searchParams.get("from") ?? "0")];
     const hasBegun = height > boundary && !forged;
@@ -104,6 +117,7 @@ export function replaced(protocol: number, paidAt: number, dateMs = 0) {
       return [200, isHeld ? { status: "final", receipt: held } : { status: "unknown" }];
     }
     if (route === "accounts" && part === "transfers") return [200, { transfers: [held], ...end }];
+    if (route === "accounts") return [200, balance];
     if (route === "watchlists")
       return [200, name ? { block: held.block, transfers: [held], ...end } : { id: chain.id }];
     if (route === "history" && history && Number(name) < ANNOUNCED_AT) return [200, pathAt(Number(name))];
@@ -138,5 +152,16 @@ export function replaced(protocol: number, paidAt: number, dateMs = 0) {
     extendChain(reader, announcement);
     return reader;
   }
-  return { fresh, knowing, node, receipt, forged, boundary, announcement, pathAt, epochHash: chain.epochs[1]!.hash };
+  return {
+    fresh,
+    knowing,
+    node,
+    receipt,
+    forged,
+    boundary,
+    announcement,
+    pathAt,
+    balanceAt,
+    epochHash: chain.epochs[1]!.hash,
+  };
 }

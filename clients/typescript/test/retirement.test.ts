@@ -3,7 +3,7 @@
 import assert from "node:assert/strict";
 import { test, type TestContext } from "node:test";
 import { Client, epochsFile, readEpochs, verifyBlock, verifyProof, verifyReceipt } from "../src/index.js";
-import { verifySlot, verifyStatement, type Chain, type Options, type Receipt } from "../src/index.js";
+import { verifyBalance, verifySlot, verifyStatement, type Chain, type Options, type Receipt } from "../src/index.js";
 import { ANNOUNCED_AT, replaced, type Conduct } from "./replaced.js";
 
 const UNTIED = { check: "Untied" };
@@ -181,6 +181,23 @@ test("payments go on while a change is pending, and their receipts can be renewe
     conduct.height = undefined;
     verifyReceipt(chain, await client.renew(receipt));
   }
+});
+
+test("nodes that have never heard of a change do not make it pending", async (context) => {
+  const { forged } = WORLDS["between an announcement and its boundary"];
+  const [world, stale] = [WORLDS["between an announcement and its boundary"], { height: 30, tells: false }];
+  const [client, signal] = await strict(context, world, world.knowing(), [{ forged }, stale, stale]);
+  await assert.rejects(client.submit(forged.transfer, signal), { code: "untied" });
+});
+
+test("a proven balance waits for a snapshot of the present committee", async (context) => {
+  const [old, present] = [rooted.balanceAt(32), rooted.balanceAt(rooted.boundary + 4)];
+  const { address } = old.page.accounts[0]!;
+  assert.throws(() => verifyBalance(rooted.knowing(), address, old), UNTIED);
+  const conduct: Conduct = { balance: old };
+  const onFailure = () => (conduct.balance = present);
+  const client = new Client(rooted.knowing(), [await rooted.node(context, conduct)], { onFailure });
+  assert.equal((await client.provenBalanceSince(address, 0)).height, rooted.boundary + 4);
 });
 
 test("one node cannot keep a change pending for ever, also while the machine sleeps", async (context) => {

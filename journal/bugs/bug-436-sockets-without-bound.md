@@ -1,0 +1,22 @@
+# 436. The Python and TypeScript clients opened sockets without bound
+
+**Found** by a model that built a checkout on the clients, and wrote none of them.
+
+**How it showed.** A service has 1,024 files by default. With that limit, 127 of 500 checkouts at once failed in Python, and 128 of 800 at 100 a second around a stall of 5 s. TypeScript had 4,030 files open for the same 500.
+
+**The cause.** Each `sign` asked every node for the height, and each `submit` held a connection to one more node for every three slots that it waited.
+
+**The fix in TypeScript.** Calls that sign within one slot share one question. Each route of each URL has its own turns: 384 submissions in all, and 96 reads. With one limit for a URL, payments that wait in a stall would hold up every read, and a stream would wait for the requests that it makes itself.
+To wait for the next question, in place of joining the running one, would double a till's wait beside silent nodes.
+
+Four validators and the client shared two cores of a busy machine. There was one run of each.
+
+| | most files, before | after | median wait, before | after |
+|---|---|---|---|---|
+| 500 at once | 4,030 | 502 | 17.2 s | 2.8 s |
+| 50 a second | 65 | 53 | 0.31 s | 0.31 s |
+| the same, with a stall of 5 s | 1,398 | 617 | 4.1 s | 3.4 s |
+
+**The tests** are in `connections.test.ts`. Three of the four failed before, and the fourth guards the sharing.
+
+**Python is still open.** Its calls are those of the Rust client, which needs the same two changes. `test_connections.py` is expected to fail.
