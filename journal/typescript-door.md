@@ -23,12 +23,13 @@ So a read that forgets to ask for a tie fails, and does not pass. The vote and i
 **What went wrong on the way.**
 
 - A majority of healthy nodes in the earlier epoch renews the time for which a change counts as pending. Our first draft counted nodes that had never heard of the change, and took a forged receipt beside two stale ones. Now each must name that boundary.
+- The question for the epochs ended once a majority had answered, and leavers can be that majority. While a retirement is pending it now waits for every node, as in Rust.
 - The walk down the headers fetched whole pages of 256, which a follower from a snapshot may lack. It now stops at the wanted block.
 - `renew` before the boundary waited for a busy node until its timeout. It now fails at once, and names the height.
 
 **The cost.** From a retiring change's announcement until its boundary, a new receipt is `Untied` offline and cannot be renewed. A block that no root of history covers takes every header up to the next committee's first.
 
-**What remains.** Retired keys can hide the change from a client that does not know it and hears no honest node. If they hold most of its URLs, they can also call a known change pending, until it has proven a later block or has a trusted hash.
+**What remains.** Retired keys can hide the change from a client that does not know it and hears no honest node. If they hold most of its URLs, they can hide it by answering first, and call a known one pending while no honest node answers. A trusted hash ends both.
 
 **The tests** are `retirement.test.ts`, and the vectors `retirements`, which lie one unit of stake to either side of the line.
 Five tests of the vote in `learning.test.ts` went with it. In their place, seven kinds of read each refuse forgers who are in the majority, and take a true block beside a busy node.

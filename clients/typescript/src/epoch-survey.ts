@@ -5,7 +5,6 @@ import { hasCode, Problem } from "./errors.js";
 import { LEAST_RETRY_MS, type Question, type Validators } from "./failover.js";
 import type { Api, Json } from "./http.js";
 import type { Epochs } from "./learning.js";
-import { isRetiredBy } from "./retirement.js";
 import { stopwatch } from "./stopwatch.js";
 
 /** A till that waited longer for silent nodes could not have its no within ten seconds. */
@@ -28,38 +27,39 @@ export class EpochSurvey {
     await this.#running;
   }
 
-  /** The nodes have just given their epochs, and none is beyond `height`. */
-  onAnswered(height: number): void {
-    this.#last = { elapsedMs: stopwatch(), height };
+  /** A majority has just given its epochs for another call. That will not do if it may be of the very keys that retire. */
+  onMajority(height: number): void {
+    if (!this.epochs.present.isRetiring) this.#last = { elapsedMs: stopwatch(), height };
   }
 
-  /** Twice in the time that a change takes, and at the boundary of one that retires the present committee. */
+  /** Twice in the time that a change takes, and from the boundary on of one that retires the present committee. */
   #isDue(): boolean {
     if (!this.#last) return true;
     const { chain, present } = this.epochs;
     const latest = chain.epochs.at(-1)!;
-    const blocksLeft = isRetiredBy(present.begun, latest) ? latest.firstHeight - 1 - this.#last.height : Infinity;
+    const blocksLeft = !present.isRetiring
+      ? Infinity
+      : present.epoch === latest
+        ? 0
+        : latest.firstHeight - 1 - this.#last.height;
     const boundaryMs = Math.max(blocksLeft * chain.genesis.parameters.slot_ms, this.validators.options.patienceMs);
     return this.#last.elapsedMs() > Math.min(present.delayMs / 2, boundaryMs);
   }
 
   async #run(): Promise<void> {
-    const { objectionMs, options, count } = this.validators;
-    const [heights, healthy] = [[] as number[], [] as Json[]];
+    const [{ objectionMs, options, count }, heard] = [this.validators, new Map<string, Json>()];
     // Nobody waits for these answers, so a failure is not reported, and costs no node its place.
     await this.validators.quietFork().survey(async (api, endIn) => {
       endIn(options.till ? Math.min(objectionMs, MOST_TILL_WAIT_MS) : objectionMs);
       const status = await this.#statusWhenFree(api);
-      heights.push(Number(status.height) || 0);
-      // It may lack a change, and must not cut short the wait for those that have it.
-      if (status.healthy === false) throw new Problem("catching_up");
-      healthy.push(status);
+      heard.set(api.url, status);
+      // It may lack a change, or have retired keys, and must not cut short the wait for the others.
+      if (status.healthy === false || this.epochs.present.isRetiring) throw new Problem("catching_up");
     });
-    if (heights.length) this.onAnswered(Math.max(...heights));
-    const latest = this.epochs.chain.epochs.at(-1)!;
-    const waiting = healthy.filter(
-      (it) => it.epoch === latest.number - 1 && it.boundary_height === latest.firstHeight - 1,
-    );
+    const [statuses, latest] = [[...heard.values()], this.epochs.chain.epochs.at(-1)!];
+    if (heard.size)
+      this.#last = { elapsedMs: stopwatch(), height: Math.max(...statuses.map((it) => Number(it.height) || 0)) };
+    const waiting = statuses.filter((it) => it.healthy !== false && it.boundary_height === latest.firstHeight - 1);
     if (2 * waiting.length > count) this.epochs.present.onPending(latest);
   }
 

@@ -2,6 +2,7 @@
 // is announced after its boundary. All clients of a chain share what they know of it.
 
 import { boundaryAfter, type Chain, type Epoch } from "./chain.js";
+import { isRetiredBy } from "./retirement.js";
 import { stopwatch } from "./stopwatch.js";
 
 const all = new WeakMap<Chain, Present>();
@@ -32,6 +33,11 @@ export class Present {
   get epoch(): Epoch {
     const latest = this.chain.epochs.at(-1)!;
     return latest === this.begun || this.#leftMs(latest) > 0 ? this.begun : latest;
+  }
+
+  /** Whether the latest change retires the committee of `begun`. */
+  get isRetiring(): boolean {
+    return isRetiredBy(this.begun, this.chain.epochs.at(-1)!);
   }
 
   onBegun({ number }: Epoch): void {

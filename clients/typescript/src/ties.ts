@@ -75,11 +75,9 @@ export class Ties implements Verifier {
       source.signal,
     );
     const { height } = certified;
-    const find = async (api: Api) =>
-      this.#isUnderRoot(height)
-        ? this.chain.blockId((await this.#path(api, height)).header)
-        : (await this.#ancestry(api, height, present)).find(api, height);
-    const found = await this.#askOnce(find, source.url, source.signal).catch((error) => {
+    const byPath = async (api: Api) => this.chain.blockId((await this.#path(api, height)).header);
+    const byHeaders = async (api: Api) => (await this.#ancestry(api, height, present)).find(api, height);
+    const found = await this.#fromAny(height, byPath, byHeaders, source.url, source.signal).catch((error) => {
       throw error instanceof Unanswered ? new Problem("untied", 0, UNTIED) : error;
     });
     ensureSame(this.chain, certified, found);
@@ -89,12 +87,11 @@ export class Ties implements Verifier {
   /** A checked `proof` that passes offline too, if that takes little. */
   async renewIfShort(source: Api, proof: FinalityProof): Promise<FinalityProof> {
     if (passesOffline(this.chain, proof)) return proof;
-    const top = this.renewableFrom(proof.header);
-    if (top > this.#present.begun.firstHeight || top - proof.header.height > MOST_UNASKED_HEADERS) return proof;
+    if (this.renewableFrom(proof.header) > this.#present.begun.firstHeight) return proof;
     // It is proven already, so a node that cannot help must not keep it back.
     const wait = new Deadline(this.stretches.validators.objectionMs, source.signal);
     try {
-      return await this.renew(proof.header, source.url, wait.signal);
+      return await this.renew(proof.header, wait.signal, source.url, MOST_UNASKED_HEADERS);
     } catch (error) {
       if (error instanceof Invalid) throw error;
       return proof;
@@ -109,19 +106,31 @@ export class Ties implements Verifier {
   }
 
   /** A proof of `header` that passes offline. */
-  async renew(header: Header, first?: string, signal?: AbortSignal): Promise<FinalityProof> {
+  async renew(header: Header, signal: AbortSignal, first?: string, mostHeaders = Infinity): Promise<FinalityProof> {
     const [{ height }, latest] = [header, this.chain.epochs.at(-1)!];
-    const prove = async (api: Api) =>
-      this.#isUnderRoot(height)
-        ? this.#path(api, height)
-        : (await this.#ancestry(api, height, latest)).prove(api, height);
-    const renewed = await this.#askOnce(prove, first, signal);
+    const byHeaders = async (api: Api) => {
+      if (this.#topAbove(height, latest) - height > mostHeaders) throw new Problem("unavailable");
+      return (await this.#ancestry(api, height, latest)).prove(api, height);
+    };
+    const renewed = await this.#fromAny(height, (api) => this.#path(api, height), byHeaders, first, signal);
     ensureSame(this.chain, header, this.chain.blockId(renewed.header));
     // The caller may change it, and an ancestry shares its headers.
     return FinalityProof.read(renewed);
   }
 
-  /** A tie proves itself, so any node may give it. It fails once each has, which is no sign of a lie. */
+  /** A tie proves itself, so any node may give it. All may lack a path, and still have the headers. */
+  async #fromAny<T>(
+    height: number,
+    byPath: Question<T>,
+    byHeaders: Question<T>,
+    first?: string,
+    signal?: AbortSignal,
+  ): Promise<T> {
+    const walk = () => this.#askOnce(byHeaders, first, signal);
+    return this.#isUnderRoot(height) ? this.#askOnce(byPath, first, signal).catch(walk) : walk();
+  }
+
+  /** It fails once each node has, which is no sign of a lie. */
   #askOnce<T>(question: Question<T>, first?: string, signal?: AbortSignal): Promise<T> {
     const refusing = (api: Api) =>
       question(api).catch((error: Error) => {

@@ -84,6 +84,14 @@ export class Tip {
     return this.#survey.ifDue();
   }
 
+  /** The same for a receipt that may be old. Its proof tells of no later change, so even a client's only node is asked. */
+  async refreshEpochsAt(api: Api): Promise<void> {
+    if (this.validators.count > 1) return this.refreshEpochs();
+    const wait = new Deadline(this.validators.options.patienceMs, api.signal);
+    await Promise.allSettled([this.status(this.validators.api(api.url, wait.signal))]);
+    wait.abort();
+  }
+
   /** The same for the receipt of a transfer that this call has sent, which a silent node must not keep until time is up. */
   async refreshEpochsInTime(): Promise<void> {
     const half = new Deadline(this.validators.options.timeoutMs / 2);
@@ -223,7 +231,7 @@ export class Tip {
       isMajority = await this.validators.survey(confirm, signal);
     }
     if (needsCurrent && !isCurrent) await this.validators.ask(confirm, signal);
-    if (isMajority || till) this.#survey.onAnswered(this.floor);
+    if (isMajority || till) this.#survey.onMajority(this.floor);
     // A slow node may have shown a rival, or that a quick one's signers had retired.
     this.chain.checkNoRival();
     const kept = sightings.filter(({ height }) => height <= this.floor);

@@ -1,6 +1,7 @@
 // A chain on which keys with 55% of the stake leave, and nodes that serve it or a forgery of those keys.
 
 import type { TestContext } from "node:test";
+import { setTimeout as sleep } from "node:timers/promises";
 import { boundaryAfter } from "../src/chain.js";
 import { hash } from "../src/crypto.js";
 import { hashOf } from "../src/epochs.js";
@@ -25,6 +26,7 @@ export interface Conduct {
   tells?: boolean;
   /** Answers in its place, if it gives a status and a code. */
   refuse?: (url: URL) => [number, string] | undefined;
+  delayMs?: number;
   asked?: string[];
   balance?: BalanceProof;
 }
@@ -135,7 +137,8 @@ export function replaced(protocol: number, paidAt: number, dateMs = 0) {
 
   /** Its `conduct` may change meanwhile. */
   const node = (context: TestContext, conduct: Conduct = {}) =>
-    serve(context, (request, response) => {
+    serve(context, async (request, response) => {
+      await sleep(conduct.delayMs ?? 0);
       const url = new URL(request.url!, "http://node");
       conduct.asked?.push(url.pathname);
       const refusal = conduct.refuse?.(url);

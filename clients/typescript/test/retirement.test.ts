@@ -15,6 +15,9 @@ const WORLDS = {
 const rooted = WORLDS["under a root of history"];
 const busy: Conduct = { refuse: () => [429, "busy"] };
 const down: Conduct = { refuse: () => [502, "down"] };
+const lacking: Conduct = {
+  refuse: ({ pathname }) => (pathname.includes("history") ? [503, "unavailable"] : undefined),
+};
 const idOf = ({ transfer }: Receipt) => rooted.fresh().transferId(transfer.payment);
 
 /** Each way to read the block of a receipt. */
@@ -26,8 +29,8 @@ function readsOf({
   return {
     submit: async (client, signal) => (await client.submit(transfer, signal)).block.header,
     async submitMany(client, signal) {
-      const { value } = await client.submitMany([transfer], signal).next();
-      return value!.receipt!.block.header;
+      for await (const { receipt } of client.submitMany([transfer], signal)) return receipt!.block.header;
+      return undefined;
     },
     receipt: async (client, signal) =>
       (await client.receipt(client.chain.transferId(transfer.payment), signal))?.block.header,
@@ -159,11 +162,24 @@ test("a trusted hash ends the word of retired keys that call the change pending"
 });
 
 test("a node that lacks the path leaves it to another", async (context) => {
-  const lacking: Conduct = {
-    refuse: ({ pathname }) => (pathname.includes("history") ? [503, "unavailable"] : undefined),
-  };
   const [client, signal] = await strict(context, rooted, rooted.fresh(), [lacking, {}]);
+  const { block } = verifyReceipt(rooted.knowing(), await client.receipt(idOf(rooted.receipt), signal));
+  assert.ok("history" in block.finality);
+});
+
+test("a sole node that lacks the path ties the block by its headers", async (context) => {
+  const [client, signal] = await strict(context, rooted, rooted.fresh(), [lacking]);
   verifyReceipt(rooted.knowing(), await client.receipt(idOf(rooted.receipt), signal));
+});
+
+test("leavers that are quick and in the majority do not keep a slower node from telling of their retirement", async (context) => {
+  const world = WORLDS["between an announcement and its boundary"];
+  const leaver = { forged: world.forged, tells: true };
+  for (const asksHeight of [false, true]) {
+    const [client, signal] = await strict(context, world, world.fresh(), [leaver, leaver, { delayMs: 500 }]);
+    if (asksHeight) await client.height(signal);
+    await assert.rejects(client.receipt(idOf(world.forged), signal), { check: "NotInHistory" });
+  }
 });
 
 test("payments go on while a change is pending, and their receipts can be renewed after its boundary", async (context) => {
