@@ -9,6 +9,7 @@ import { attempt, ensure, Invalid } from "./errors.js";
 import { EpochChange, EpochChangeProof, Hash, type Header } from "./formats.js";
 import { Present } from "./present.js";
 import { applyProposal, checkApprovals } from "./proposal.js";
+import { commitsToHistory } from "./protocol.js";
 import { bySignatures } from "./retirement.js";
 import { atOnce } from "./steps.js";
 import { certifiedBy, checkProof, claimedFinal, verifyCertificate, type Claimed } from "./verify.js";
@@ -50,6 +51,8 @@ function epochFrom(chain: Chain, proof: EpochChangeProof, isTrusted: boolean): E
   const { epoch: number, boundary_height, approved } = proof.change;
   const [before, id] = [chain.epochs[number - 1], hashOf(chain, proof.change)];
   ensure(before, "Gap", `the change to epoch ${number} follows no known epoch; add the earlier changes first`);
+  const isRooted = commitsToHistory(before.parameters.protocol);
+  ensure(isRooted === Boolean(proof.change.history), "WrongBlock", "a change has a root of history from protocol 3 on");
   checkAnnouncement(chain, proof, id, isTrusted);
   const coming = applyProposal(chain, before, approved.proposal, id);
   if (!isTrusted) checkApprovals(chain, approved, before.committee, coming.committee);

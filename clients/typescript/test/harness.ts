@@ -20,7 +20,10 @@ export const TIMEOUT = { timeout: 300_000 };
 const OFFLINE = ["--disable-gpu", "--disable-quic", "--disable-background-networking", "--disable-component-update"];
 
 const readJson = async (path: string) => JSON.parse(await readFile(path, "utf8"));
-export const readVectors = () => readJson(join(PROJECT, "docs/vectors.json"));
+export const readVectors = async () => ({
+  ...(await readJson(join(PROJECT, "docs/vectors.json"))),
+  history: await readJson(join(PROJECT, "docs/history-vectors.json")),
+});
 
 export async function serve(test: TestContext, listener: RequestListener): Promise<string> {
   const server = createServer(listener).listen(0, "127.0.0.1");

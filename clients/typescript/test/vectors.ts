@@ -13,6 +13,7 @@ import { growTree, leaf } from "../src/merkle.js";
 import { atOnce } from "../src/steps.js";
 import { epochSuite } from "./epochs.js";
 import { cases, equal, fails, nameOf, type Suite } from "./expect.js";
+import { historySuite } from "./history.js";
 import { moneySuite } from "./money.js";
 import { protocolSuite } from "./protocols.js";
 import { blsKeyGen } from "./secrets.js";
@@ -24,6 +25,7 @@ export function vectorSuite(vectors: any): Suite {
     ...epochSuite(vectors),
     ...moneySuite(vectors),
     ...protocolSuite(vectors),
+    ...historySuite(vectors.history),
     keys() {
       const secret = (role: string) =>
         sha256(join([utf8ToBytes(`tidewater/key/${role}`), hexToBytes(keys.validator_seed)]));
