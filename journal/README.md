@@ -627,3 +627,4 @@ The first 47 are numbered by their harm, worst first. Those that are still open 
 - [465. `balance --proven --min-height` believed retired keys beside a slow honest node](bugs/bug-465-a-balance-since-a-height.md)
 - [470. An id with an inflated height disowned its own receipts](bugs/bug-470-inflated-payout-id.md)
 - [480. A clock that was set by hand after a boot was doubted for two minutes](bugs/bug-480-clock-set-by-hand.md)
+- [481. The judge took kept blocks for dropped, and a dry run for a payout](bugs/bug-481-two-false-verdicts.md)

@@ -2,6 +2,7 @@
 
 from bisect import bisect_left
 from collections import Counter, defaultdict
+from itertools import takewhile
 from typing import TYPE_CHECKING, Any
 
 from formats import address, fields, key_of
@@ -28,13 +29,15 @@ def paid_once(j: "Judge", payout: dict[str, Any]) -> None:
     owed, paid = Counter(payout["amounts"]), Counter(amount for amount, _ in chain.values())
     j.case("D66 B15", paid <= owed, f"{name} paid {(paid - owed).total()} lines too many")
     runs = [run for run in r.lines["payout-run"] if run["receiver"] == payout["receiver"]]
-    for run in runs:
+    # Until a dry run has given the payout its id, status 1 speaks only of what has been paid so far.
+    dry_runs = len(list(takewhile(lambda run: run.get("is_dry"), runs)))
+    for place, run in enumerate(runs):
         status, rows, text = run["status"], run["rows"], f"{name} gave {run['status']} at {r.clock(run['at_us'])}"
         claimed = {id: (amount, height) for amount, outcome, id, height in rows or [] if outcome == "paid"}
-        is_true = {0: paid == owed and (rows is None or claimed == chain), 1: not paid}.get(status, status in (3, -9))
+        so_far = Counter(amount for amount, height in chain.values() if height <= run["height"])
+        is_true = {0: paid == owed and (rows is None or claimed == chain), 1: not (so_far if place < dry_runs else paid)}.get(status, status in (3, -9))
         j.case("D66 B15", is_true, f"{text}, and {paid.total()} of {owed.total()} lines are paid: {run['text']!r}")
         if rows:
-            so_far = Counter(amount for amount, height in chain.values() if height <= run["height"])
             possible = Counter(amount for amount, outcome, _, _ in rows if outcome != "unpaid")
             is_whole = Counter(row[0] for row in rows) == owed
             j.case("D68 B15", is_whole and claimed.items() <= chain.items() and so_far <= possible, f"{text}, and its results are not the chain's")

@@ -102,15 +102,15 @@ class Merchants(Reads):
             outcome: tuple[int, str] = self.run(self.program, "pay", *words, *named, *more, kill_after_s=kill_after_s)
             return outcome
 
-        def record(status: int, text: str, is_last: bool, has_table: bool = True) -> None:
+        def record(status: int, text: str, is_last: bool, has_table: bool = True, is_dry: bool = False) -> None:
             results = folder / "journal/results.csv"
             rows = csv.DictReader(results.read_text().splitlines()) if has_table and status in (0, 3) and results.exists() else None
             table = [[int(row["amount"]), row["outcome"], row["id"], int(row["height"] or 0)] for row in rows or []]
             if not self.over.is_set():
-                self.note("payout-run", receiver=receiver, status=status, text=text[-200:], is_last=is_last, height=self.height, rows=table if has_table else None)
+                self.note("payout-run", receiver=receiver, status=status, text=text[-200:], is_last=is_last, is_dry=is_dry, height=self.height, rows=table if has_table else None)
 
         while (dry_run := pay("lines.csv", "--dry-run", "--json"))[0] != 0:
-            record(*dry_run, is_last=False)
+            record(*dry_run, is_last=False, is_dry=True)
             if self.over.wait(0.5):
                 return
         status, text = dry_run
