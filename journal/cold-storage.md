@@ -24,3 +24,13 @@
 - `restore` needs a running validator. A folder does not start a chain anew.
 
 **Tests.** `the_folder_brings_the_blocks_back_after_all_validators_have_lost_their_shares` runs four real validators, with a cut and a missing file on the way. [`cold/tests.rs`](../crates/cli/src/cold/tests.rs) has damaged, foreign and forged files, and retired keys.
+`blocks_of_a_retired_key_are_exported_…` takes a real chain through a change of all its keys.
+
+**Times,** of one run each, with the development build on two cores of a crowded machine. The source was one validator on loopback.
+
+| input | size | export | export again | check | restore |
+|---|---|---|---|---|---|
+| 64 empty blocks | 20 kB | 0.11 s | | 0.09 s | |
+| 192 blocks with 400,000 transfers | 64 MB | 2.2 s, of which 0.8 on the processor | 0.08 s | 0.55 s | 2.2 s |
+
+The export ran at the source's default `api_blocks_mb_per_s`, 32, which is three times what full blocks add. A kill in the middle of a file left nothing of it.

@@ -42,6 +42,8 @@ impl CheckBlocks {
             "no known epoch has the trusted hash: {} is missing, behind or forged. Name a later one with --epochs",
             folder.epochs_file().display()
         );
+        // Nobody can say that the last change has yet to take effect.
+        epochs.chain().on_begun(epochs.chain().latest_epoch().number);
         let (first, last) = check(&folder, epochs.chain(), self.heights)?.into_inner();
         let words = format!("Blocks {first} to {last} are whole and proven.");
         out.show(&words, &json!({ "first_height": first, "last_height": last }))

@@ -143,6 +143,32 @@ fn blocks_of_an_earlier_committee_that_all_have_lost_are_restored_from_a_followe
 }
 
 #[test]
+fn blocks_of_a_retired_key_are_exported_and_restored_with_the_files_that_tie_them() {
+    let mut chain = Chain::founded_forgetful(&[1], 1);
+    let receipt = chain.pay_and_forget("old.json");
+    chain.enroll(1, "v1");
+    chain.keep_few_blocks(1);
+    chain.propose("--admit 1.json=1 --remove v0", 0..2);
+    let end = (chain.enact() + 1).next_multiple_of(64).max(128);
+    chain.init(1..2);
+    chain.start(1..2);
+    chain.switch_off_when_told(0);
+    eventually("the heir drops them", || chain.metric(1, "first_whole_height") > end as f64);
+    chain.folder.ok(&format!("export-blocks cold {}", chain.api()));
+    chain.folder.ok("check-blocks cold");
+
+    chain.kill(1..2);
+    // A volume has three blocks.
+    chain.each(1..2, &format!("cd v#/data/shares/000000 && rm $(seq -f %09g 0 {})", end / 3 - 1));
+    chain.start(1..2);
+    chain.votes_in(1, 1..2);
+    eventually("a restore", || {
+        chain.folder.run(&Chain::on(1, "restore --from-folder cold")).status.success()
+    });
+    chain.gives_back(1, &receipt);
+}
+
+#[test]
 fn restore_takes_lost_blocks_from_a_follower_and_none_from_a_retired_key() {
     const LOST: u64 = 12;
     let mut chain = Chain::founded_forgetful(&[1], 2);
