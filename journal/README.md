@@ -297,6 +297,7 @@ A page called *attacked* tells of an attempt to break a design, and is listed af
 - [Real machines](scale-real-machines.md): up to 1,200 validators on 249 machines
 - [1,200 real validators, after the redesign](twelve-hundred.md): 41,000 a second of 48,000, and why
 - [1,200 real validators, on 0.2.0](twelve-hundred-on-0.2.0.md): without AVX-512, the leader's threads run out first, and then the processor
+- [Uneven machines in a forecast](uneven-machines.md): the collapse of 0.3.0 among 1,200, and the model that shows it
 
 ## Patches that were set aside
 

@@ -101,6 +101,8 @@ struct StepReport {
     rate: f64,
     final_per_s_min: Option<f64>,
     final_per_s: Option<f64>,
+    /// That as a share of the most that any step carried.
+    of_best_percent: Option<f64>,
     #[serde(flatten)]
     latency: Latency,
     by_region: BTreeMap<String, Latency>,
@@ -228,10 +230,14 @@ fn steps(
             rate,
             final_per_s_min,
             final_per_s: final_per_s(traffic, span.start, span.end),
+            of_best_percent: None,
             latency,
             by_region: plan.scenario.profile.regions.iter().zip(0..=u8::MAX).map(in_region).collect(),
             cost,
         }
     };
-    plan.scenario.steps().into_iter().map(measure).collect()
+    let mut steps: Vec<_> = plan.scenario.steps().into_iter().map(measure).collect();
+    let best = steps.iter().filter_map(|step| step.final_per_s).fold(0.0, f64::max);
+    steps.iter_mut().for_each(|step| step.of_best_percent = step.final_per_s.map(|it| 100.0 * it / best));
+    steps
 }

@@ -8,4 +8,5 @@ mod http;
 mod load;
 mod machine;
 pub mod run;
+mod signer;
 pub mod solo;

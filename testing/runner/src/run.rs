@@ -116,6 +116,9 @@ pub(crate) fn tend(
             eprintln!("{:5.1} s: {}", timed.at_s, timed.fault);
             cluster.inflict(&timed.fault)?;
         }
+        if let Some(since_load_us) = start_us.and_then(|start_us| now_us().checked_sub(start_us)) {
+            cluster.starve(since_load_us);
+        }
         cluster.follow_changes()?;
         for log in cluster.reap()? {
             eprintln!("a validator ended unasked; see {}", log.display());

@@ -30,6 +30,8 @@ pub enum Flood {
     Deaf,
     /// A client sends it good transfers, and reads no answer.
     Hoarder,
+    /// Three funded senders offer every validator good transfers, together twice as many as blocks hold. They read the answers.
+    HotSenders,
 }
 
 impl Flood {
@@ -40,6 +42,6 @@ impl Flood {
 
     /// Whether it spends the money of accounts that the genesis must open for it.
     pub fn needs_funds(self) -> bool {
-        self.is_junk() || matches!(self, Self::Overspender | Self::Copies | Self::Hoarder)
+        self.is_junk() || matches!(self, Self::Overspender | Self::Copies | Self::Hoarder | Self::HotSenders)
     }
 }

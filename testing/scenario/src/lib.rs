@@ -8,11 +8,15 @@ pub mod fault;
 pub mod files;
 pub mod flood;
 pub mod lie;
+pub mod machines;
 pub mod outages;
 pub mod plan;
 pub mod profile;
+pub mod retries;
+pub mod routes;
 mod scenario;
 pub mod seed;
 pub mod stake;
 
-pub use scenario::{Flags, Group, Life, Machines, Scenario, Step};
+pub use machines::Machines;
+pub use scenario::{Flags, Group, Life, Scenario, Step};

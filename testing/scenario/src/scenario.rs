@@ -14,6 +14,7 @@ use crate::fault::{Timed, Who};
 use crate::files::read_toml;
 use crate::flood::Flood;
 use crate::lie::Lie;
+use crate::machines::{Machines, Weakness};
 use crate::profile::Profile;
 
 const MAX_FEE: u64 = 1_000_000;
@@ -82,6 +83,8 @@ pub struct Scenario {
     pub relay_cap_percent: Option<u32>,
     /// Each validator's worker threads.
     pub workers: Option<usize>,
+    /// The weak machine that the validators in no group share.
+    pub machine: Option<Weakness>,
     /// The stake that is killed a third of the way in.
     pub crash_percent: f64,
     /// The stake that lies from the start.
@@ -143,6 +146,7 @@ impl Default for Scenario {
             audit_all: false,
             relay_cap_percent: None,
             workers: None,
+            machine: None,
             crash_percent: 0.0,
             byzantine_percent: 0.0,
             lie: None,
@@ -181,6 +185,8 @@ pub struct Group {
     pub lie: Option<Lie>,
     /// Overrides the scenario's.
     pub retain_blocks: Option<u64>,
+    /// The weak machine that they share.
+    pub machine: Option<Weakness>,
     /// How each is set up on its first start, its second, and so on. The last holds from then on.
     #[serde(default)]
     pub lives: Vec<Life>,
@@ -210,49 +216,6 @@ pub struct Step {
     pub rate: f64,
 }
 
-/// The machines that a forecast plays.
-#[derive(Debug, Clone, Copy, Serialize, Deserialize)]
-#[serde(default, deny_unknown_fields)]
-pub struct Machines {
-    /// Each validator's link, in Mbit/s each way.
-    pub link_mbit: u32,
-    /// A validator gets this much for each percent of the stake that it holds, if that is more.
-    pub link_mbit_per_percent: u32,
-    /// How many validators share a machine.
-    pub per_machine: usize,
-    /// How many datagrams a machine can send in a second.
-    pub machine_datagrams_per_s: Option<u64>,
-    /// What a machine may send, in Mbit/s. It can save up a second's worth, and the rest is dropped with no queue.
-    pub machine_mbit: Option<u64>,
-    /// With this, that line saves nothing up, and drops what does not fit a queue of so many milliseconds.
-    pub machine_queue_ms: Option<u64>,
-    /// The workers take this many times as long as was measured. Above 1, as was measured without AVX-512.
-    pub slowdown: u64,
-    /// With this, each machine draws how many times as long its workers take, from `slowdown` up to this.
-    pub slowest: Option<u64>,
-    /// How long every sync takes, from when the load begins.
-    pub sync_ms: Option<u64>,
-    /// Liars leave gaps in their links' counters for so many milliseconds in every four seconds. Otherwise they hide all loss.
-    pub forged_gaps_ms: Option<u64>,
-}
-
-impl Default for Machines {
-    fn default() -> Self {
-        Self {
-            link_mbit: 1000,
-            link_mbit_per_percent: 0,
-            per_machine: 1,
-            machine_datagrams_per_s: None,
-            machine_mbit: None,
-            machine_queue_ms: None,
-            slowdown: 1,
-            slowest: None,
-            sync_ms: None,
-            forged_gaps_ms: None,
-        }
-    }
-}
-
 impl Scenario {
     /// Reads a scenario file.
     pub fn load(path: &Path) -> Result<Self> {
@@ -264,9 +227,13 @@ impl Scenario {
             base.extend(std::mem::take(profile));
             *profile = base;
         }
-        table
+        let mut scenario: Self = table
             .try_into()
-            .with_context(|| format!("{} is not a scenario; see docs/reference/lab.md", path.display()))
+            .with_context(|| format!("{} is not a scenario; see docs/reference/lab.md", path.display()))?;
+        if let Some(Machines { recorded: Some(file), .. }) = &mut scenario.forecast {
+            *file = path.with_file_name("").join(&file);
+        }
+        Ok(scenario)
     }
 
     /// How many processes have a port: the validators, two more for each change, and the followers.
@@ -304,6 +271,7 @@ impl Scenario {
 
     fn check(&self) -> Result<()> {
         self.profile.check()?;
+        self.groups.iter().flat_map(|it| &it.machine).chain(&self.machine).try_for_each(Weakness::check)?;
         ensure!(PROTOCOLS.contains(&self.protocol), "protocol must be from 1 to {PROTOCOL}");
         let most = MAX_VALIDATORS as u64;
         ensure!((1..=most).contains(&self.validators), "validators must be from 1 to {most}");

@@ -260,6 +260,7 @@ fn short_cuts(side: Who) -> Scenario {
         region: None,
         stake_zipf: None,
         retain_blocks: None,
+        machine: None,
         lives: Vec::new(),
     };
     let liar = ("liar", 1, 18.0, Some(Lie::Withholding));
@@ -633,6 +634,7 @@ fn liars_with_most_of_the_keys_leave_no_transfer_unanswered_on_such_machines() {
         stake_zipf: None,
         lie: Some(Lie::Pester),
         retain_blocks: None,
+        machine: None,
         lives: Vec::new(),
     };
     for forecast in

@@ -188,3 +188,23 @@ fn play_a_suite(scenario: &str) {
     );
     assert_eq!(Lab::start(dir.path(), "suite --dir . nothing").status(), Some(2));
 }
+
+/// The regions are not apart, so without weak machines the median is under a slot.
+#[test]
+fn stolen_time_and_slow_syncs_each_slow_a_run() {
+    for machine in ["sync_ms = 400", "stolen_percent = 60\nmachine.burst_ms = 200"] {
+        let dir = folder(&format!(
+            "validators = 2\naccounts = 100\nrate = 40\nseconds = 4\nslot_ms = 100\nmachine.{machine}"
+        ));
+        assert!(matches!(
+            Lab::start(dir.path(), "run --scenario scenario.toml --out out").status(),
+            Some(0 | 1)
+        ));
+        let report = sound_report(&dir.path().join("out"));
+        assert!(
+            report["p50_ms"].as_f64().is_none_or(|p50_ms| p50_ms > 300.0),
+            "{machine}: {}",
+            report["p50_ms"]
+        );
+    }
+}

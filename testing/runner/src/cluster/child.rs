@@ -20,6 +20,7 @@ use tidewater_scenario::plan::Plan;
 
 use super::nat::Nat;
 use super::shaping::Shaper;
+use super::slow_disk::SlowDisk;
 use crate::flood::{Flooder, Junk, Stuffer};
 
 /// Runs validator `id` of the plan in `plan_dir`, which has started `starts` times before. Faults of its links and workers arrive as lines on its standard input, and it
@@ -70,6 +71,9 @@ pub fn run_validator(plan_dir: &Path, id: ValidatorId, inside: &Path, starts: us
                 tidewater_liars::corrupt(lie, validator, signer.clone(), chain.clone(), &accomplices, seed);
             if floods { Box::new(Flooder::new(liar, signer, &chain, &accomplices)) } else { liar }
         }));
+    } else if let Some(weakness) = plan.weakness(id).filter(|it| it.sync_ms > 0) {
+        let delay = Duration::from_millis(weakness.sync_ms);
+        hooks.machine = Some(Box::new(move |validator, _, _| Box::new(SlowDisk::new(validator, delay))));
     }
     thread::Builder::new().name("lab-orders".to_owned()).spawn(move || {
         let lines = stdin().lines().map_while(Result::ok);

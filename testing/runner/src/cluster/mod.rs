@@ -6,6 +6,8 @@ mod disk;
 mod nat;
 mod operator;
 mod shaping;
+mod slow_disk;
+mod starving;
 mod usage;
 
 use std::collections::BTreeMap;
@@ -24,6 +26,7 @@ use tidewater_chain::ValidatorId;
 use tidewater_node::Config;
 use tidewater_report::record::{Happening, INSIDE_DIR, Log, host_log, trace};
 use tidewater_scenario::Scenario;
+use tidewater_scenario::clock::Micros;
 use tidewater_scenario::fault::{Disk, Fault};
 use tidewater_scenario::plan::{GENESIS_FILE, Plan, anchors_of};
 use tidewater_scenario::{files, seed};
@@ -32,6 +35,7 @@ use tidewater_store::Owner;
 use self::boundaries::{Boundaries, Due};
 pub use self::child::run_validator;
 use self::operator::Operator;
+use self::starving::Starver;
 use self::usage::Sampler;
 
 /// Dropping it kills the processes, and removes their anchors. The processes also die with the thread that started them.
@@ -44,6 +48,7 @@ pub struct Cluster {
     sampler: Sampler,
     operator: Operator,
     boundaries: Boundaries,
+    starver: Starver,
     log: Log,
 }
 
@@ -76,6 +81,8 @@ impl Cluster {
             );
         }
         Ok(Self {
+            // First, so that no thread of ours runs on the weak machines' cores.
+            starver: Starver::new(&plan)?,
             members,
             conditions: Vec::new(),
             sampler: Sampler::start(plan.clone(), &inside, address)?,
@@ -187,6 +194,13 @@ impl Cluster {
                     .for_each(|to| tell(to, fault));
                 Ok(())
             }
+        }
+    }
+
+    /// Keeps the weak machines weak, so long after the load began.
+    pub(crate) fn starve(&mut self, since_load_us: Micros) {
+        for (&id, member) in self.members.iter().filter(|(_, member)| !member.paused) {
+            member.process.iter().for_each(|process| self.starver.starve(id, process, since_load_us));
         }
     }
 

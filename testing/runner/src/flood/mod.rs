@@ -74,6 +74,7 @@ fn spend(flood: Flood, plan: Arc<Plan>, path: &Path, load_us: Range<Micros>) -> 
         match flood {
             Flood::Copies => seats::copy(&plan, load_us.end, &mut file),
             Flood::Hoarder => seats::hoard(&plan, victim(&plan)?, load_us.end, &mut file),
+            Flood::HotSenders => seats::run_hot(&plan, load_us.end, &mut file),
             _ => overspender::flood(plan, chain_id, load_us.end, &mut file),
         }?;
     }

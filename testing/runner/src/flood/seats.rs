@@ -8,14 +8,16 @@ use std::time::Duration;
 
 use anyhow::{Context, Result};
 use bytes::{Buf, Bytes};
+use rayon::prelude::*;
 use socket2::{Domain, Socket, Type};
 use tidewater_chain::{AccountKey, DEFAULT_REPLAY_WINDOW, Hash, Height, Payment, Reference, Transfer};
 use tidewater_report::record::EntryFile;
-use tidewater_scenario::clock::{Micros, SECOND, now_us};
+use tidewater_scenario::clock::{MS, Micros, SECOND, now_us, until};
 use tidewater_scenario::plan::Plan;
-use tidewater_scenario::plan::accounts::{ATTACKERS, BALANCE, attacker_key};
+use tidewater_scenario::plan::accounts::{ATTACKERS, BALANCE, attacker_key, attacker_seed};
 
 use super::{allow_many_files, chain_height};
+use crate::signer::{self, Signer};
 
 const HEAD: &str = "POST /v1/transfers/stream HTTP/1.1\r\nhost: x\r\ntransfer-encoding: chunked\r\n\r\n";
 /// A connection that the victim's backlog has no room for must not hold up the others.
@@ -34,6 +36,8 @@ const HOARDED_PER_CHUNK: usize = 32;
 const COPYING_STREAMS: usize = 5;
 const COPIES_PER_CHUNK: usize = 1024;
 const COPYING_ROUND_US: Micros = 4 * SECOND;
+const HOT_SENDERS: u64 = 3;
+const HOT_ROUND_US: Micros = 20 * MS;
 
 /// Has no money and reads nothing. Returns how many bytes were sent.
 pub(super) fn deaf(victim: SocketAddr, chain_id: Hash, end_us: Micros) -> io::Result<usize> {
@@ -104,6 +108,46 @@ pub(super) fn copy(plan: &Arc<Plan>, end_us: Micros, record: &mut EntryFile) -> 
             thread::sleep(PAUSE);
         }
     }
+    Ok(())
+}
+
+/// A few senders offer twice what blocks hold, spread over all validators. What a stream will not take is not offered again.
+pub(super) fn run_hot(plan: &Arc<Plan>, end_us: Micros, record: &mut EntryFile) -> Result<()> {
+    let (chain_id, scenario) = (plan.chain()?.id(), &plan.scenario);
+    let seeds = Vec::from_iter((0..HOT_SENDERS).map(|number| attacker_seed(scenario.seed, number)));
+    let senders =
+        Vec::from_iter(seeds.iter().map(|it| (AccountKey::from_seed(it).address(), signer::secret(it))));
+    let per_round =
+        2 * u64::from(scenario.block_transfers) * HOT_ROUND_US / (u64::from(scenario.slot_ms) * MS);
+    let per_stream = (per_round as usize).div_ceil(plan.roles.len());
+    let mut streams = Vec::new();
+    for validator in plan.ids() {
+        let address = plan.address(validator).parse().context("a flood needs addresses, not names")?;
+        streams.push((Stream::new(address, true), Signer::new(&mut rand::rng())));
+    }
+    let (first_height, began_us, mut offered) = (chain_height(plan)?, now_us(), 0);
+    for round_us in (began_us..end_us).step_by(HOT_ROUND_US as usize).take_while(|_| now_us() < end_us) {
+        thread::sleep(until(round_us));
+        // Asking would hold the flood up. The chain has at least every second slot's block.
+        let height = first_height + (round_us - began_us) / (2 * u64::from(scenario.slot_ms) * MS);
+        let payment = |&(sender, secret): &(_, _)| {
+            let (reference, expires) = (Reference(rand::random()), height + scenario.replay_window - 1);
+            (Payment { sender, receiver: senders[0].0, amount: 1, reference, expires }, secret)
+        };
+        let push = |(stream, signer): &mut (Stream, Signer)| {
+            let mut signed = Vec::new();
+            stream.push(1, || {
+                signed = signer
+                    .sign(&chain_id, &Vec::from_iter(senders.iter().cycle().take(per_stream).map(payment)));
+                chunk(&lines(&signed))
+            })?;
+            Ok(signed)
+        };
+        let signed = streams.par_iter_mut().map(push).collect::<Result<Vec<_>>>()?.concat();
+        offered += signed.len() as u64;
+        record.append_flood(&signed)?;
+    }
+    eprintln!("the hot senders offered {} a second", offered * SECOND / (now_us() - began_us).max(1));
     Ok(())
 }
 

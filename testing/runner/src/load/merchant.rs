@@ -1,7 +1,5 @@
 //! A merchant's bookkeeping: what to send now and where, what is still owed, and the record of it all.
 
-mod retries;
-
 use std::cmp::Reverse;
 use std::collections::{BinaryHeap, VecDeque};
 
@@ -12,18 +10,11 @@ use tidewater_chain::{FinalityProof, Transfer, TransferId};
 use tidewater_report::record::Entry;
 use tidewater_scenario::clock::{MS, Micros, SECOND};
 use tidewater_scenario::plan::Plan;
+use tidewater_scenario::retries::{Reason, Retries};
+use tidewater_scenario::routes::{MAX_PATIENCE_FACTOR, RETRY_AFTER_US, Route, Routes, patience_us};
 
-use self::retries::{Reason, Retries};
-use super::routes::{Route, Routes};
 use super::schedule::Scheduled;
 
-/// How long a transfer may go unanswered before it is sent elsewhere, at the usual slot time. The wait grows with
-/// each attempt, up to a few times this.
-const PATIENCE_US: Micros = 1500 * MS;
-const PATIENCE_SLOTS: f64 = 3.75;
-const MAX_PATIENCE_FACTOR: u32 = 3;
-/// The wait after a refusal that names none.
-const RETRY_AFTER_US: Micros = 200 * MS;
 /// How long a transfer that was sent more than once is remembered, so that late answers are recorded too.
 const REMEMBER_US: Micros = 20 * SECOND;
 
@@ -45,7 +36,7 @@ pub(super) struct Merchant {
     owed: usize,
     sent: HashMap<TransferId, Sent>,
     alarms: BinaryHeap<Reverse<(Micros, TransferId)>>,
-    retries: Retries,
+    retries: Retries<TransferId>,
 }
 
 struct Sent {
@@ -75,8 +66,7 @@ impl Stage {
 
 impl Merchant {
     pub(super) fn new(plan: &Plan, number: usize) -> Self {
-        let (part, slot_s) = (&plan.merchants[number], f64::from(plan.scenario.slot_ms) / 1000.0);
-        let patience_us = PATIENCE_US.max((PATIENCE_SLOTS * slot_s * SECOND as f64) as Micros);
+        let (part, patience_us) = (&plan.merchants[number], patience_us(plan.scenario.slot_ms));
         Self {
             routes: Routes::new(&part.validators, patience_us),
             upcoming: VecDeque::new(),
@@ -90,10 +80,7 @@ impl Merchant {
             owed: 0,
             sent: HashMap::default(),
             alarms: BinaryHeap::new(),
-            retries: Retries::new(
-                part.share * plan.scenario.peak_rate(),
-                part.share * f64::from(plan.scenario.block_transfers) / slot_s,
-            ),
+            retries: Retries::new(&plan.scenario, part.share),
         }
     }
 

@@ -11,9 +11,7 @@ mod observe;
 mod operators;
 mod probe;
 mod receipts;
-mod routes;
 pub(crate) mod schedule;
-mod signer;
 mod stream;
 
 use std::path::{Path, PathBuf};

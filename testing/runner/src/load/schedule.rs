@@ -11,7 +11,7 @@ use tidewater_scenario::clock::{Micros, SECOND};
 use tidewater_scenario::plan::{ACCOUNTS_FILE, Plan, accounts};
 use tidewater_scenario::seed;
 
-use super::signer::{self, Signer};
+use crate::signer::{self, Signer};
 
 const MAX_AMOUNT: u64 = 1000;
 

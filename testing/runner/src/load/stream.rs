@@ -17,6 +17,7 @@ use tidewater_api::{Code, Inclusion, NDJSON, Rejection, StreamEvent};
 use tidewater_chain::{Header, Height, Transfer, ValidatorId};
 use tidewater_scenario::clock::now_us;
 use tidewater_scenario::profile::Region;
+use tidewater_scenario::routes::Route;
 use tokio::runtime::Handle;
 use tokio::sync::mpsc::{UnboundedReceiver, UnboundedSender, unbounded_channel};
 use tokio::task::AbortHandle;
@@ -24,7 +25,6 @@ use tokio::task::AbortHandle;
 use super::Context;
 use super::merchant::Merchant;
 use super::receipts::{are_included, knows_epoch_of, parse};
-use super::routes::Route;
 use crate::http::Lines;
 
 /// A stream's receipts refer to recent blocks, or to the one just before them.

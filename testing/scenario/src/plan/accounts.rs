@@ -64,7 +64,12 @@ pub(super) fn settings(scenario: &Scenario) -> Vec<Parameter> {
 
 /// The key of a flood's account. Those numbered from [`ATTACKERS`] on hold nothing at genesis.
 pub fn attacker_key(seed: u64, number: u64) -> AccountKey {
-    AccountKey::from_seed(&seed::secret(seed, "attacker", number))
+    AccountKey::from_seed(&attacker_seed(seed, number))
+}
+
+/// What that key is made from.
+pub fn attacker_seed(seed: u64, number: u64) -> [u8; 32] {
+    seed::secret(seed, "attacker", number)
 }
 
 /// The key of an account.

@@ -7,7 +7,7 @@ mod cast;
 pub(crate) mod changes;
 mod hosts;
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::net::Ipv4Addr;
 use std::path::{Path, PathBuf};
 
@@ -26,6 +26,7 @@ pub use self::cast::Role;
 pub use self::changes::Change;
 pub use self::hosts::{FreePorts, Host, Merchant};
 use crate::fault::Timed;
+use crate::machines::Weakness;
 use crate::profile::Region;
 use crate::scenario::{Group, Life, Scenario};
 use crate::{files, seed};
@@ -104,6 +105,10 @@ impl Plan {
             ports,
             dir,
         };
+        ensure!(
+            plan.hosts.len() == 1 || plan.weak_machines().is_empty(),
+            "only `run` and `forecast` play a weak `machine`"
+        );
         plan.introduce_followers();
         let newcomers = plan.founders().end..plan.ids().end;
         for merchant in plan.merchants.iter_mut().filter(|_| plan.scenario.failover) {
@@ -326,6 +331,20 @@ impl Plan {
     /// How a validator is set up when it has started `starts` times before.
     pub fn life(&self, id: ValidatorId, starts: usize) -> Life {
         self.group(id).and_then(|it| it.lives.get(starts).or(it.lives.last())).copied().unwrap_or_default()
+    }
+
+    /// What is wrong with a validator's machine, if anything.
+    pub fn weakness(&self, id: ValidatorId) -> Option<Weakness> {
+        self.group(id).map_or(self.scenario.machine, |group| group.machine)
+    }
+
+    /// Each weak machine, with the validators on it.
+    pub fn weak_machines(&self) -> Vec<(Weakness, Vec<ValidatorId>)> {
+        let mut machines = BTreeMap::new();
+        for (id, weakness) in self.ids().filter_map(|id| Some((id, self.weakness(id)?))) {
+            machines.entry(&self.role(id).group).or_insert((weakness, Vec::new())).1.push(id);
+        }
+        machines.into_values().collect()
     }
 
     fn group(&self, id: ValidatorId) -> Option<&Group> {

@@ -78,6 +78,10 @@ pub(super) const SYNC: Nanos = 3_200_000;
 const TICK: Nanos = 5_000;
 const JOB: Nanos = 30_000;
 const READ: Nanos = MS;
+/// The disk's thread, before it waits for a sync.
+pub(super) const WRITE: Nanos = 100_000;
+/// Parsing a client's transfer, hashing it and writing an answer, which a `busy` takes too. Its signature is apart.
+pub(super) const REQUEST: Nanos = 5_000;
 
 pub(super) fn of_sent_run(datagrams: usize) -> Nanos {
     SEND_RUN + DATAGRAM * datagrams as Nanos

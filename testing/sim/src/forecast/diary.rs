@@ -101,6 +101,8 @@ pub(super) struct Diary {
     pub(super) served: BTreeMap<(u64, ValidatorId), u64>,
     /// Sends for which the queue had no room.
     pub(super) overflows: u64,
+    /// Datagrams for which the socket or the inbox had no room.
+    pub(super) dropped_in: u64,
     pub(super) received: Received,
     /// When each transfer was scheduled.
     pub(super) offered: Vec<Nanos>,

@@ -13,9 +13,7 @@ use tidewater_scenario::fault::Fault;
 use super::diary::{Diary, counters};
 use super::slots::{self, Leader, Row};
 use super::stage::Stage;
-use super::{MS, Nanos, SECOND, nanos, received};
-
-const US: Nanos = 1_000;
+use super::{MS, Nanos, SECOND, US, nanos, received};
 
 /// How the keys begin that need real processes or real clients.
 const OF_REAL_RUNS: [&str; 7] =
@@ -41,9 +39,6 @@ impl Figures<'_> {
             self.steady().any(|it| it.slots.get(&header.slot).is_some_and(|it| it.one_round))
         };
         let settled = plan.faults.last().map_or(0, |timed| load.start + nanos(timed.at_s) + SETTLE_US * US);
-        let in_region = |region| Latency::from(&self.waits(self.run, |id| plan.role(id).region == region));
-        let by_region: BTreeMap<_, _> =
-            plan.scenario.profile.regions.iter().zip((0..).map(in_region)).collect();
         let intervals = Spans::new(finals.windows(2).map(|pair| pair[1].0 - pair[0].0).collect());
         let honest = self.rows.iter().filter(|row| row.leader == Leader::Honest);
         let share = |part: usize, whole: usize| percent(part as u64, whole as u64);
@@ -57,7 +52,7 @@ impl Figures<'_> {
             "p99_settled_ms": self.waits(&(settled..self.run.end), |_| true).percentile_ms(99.0),
             "honest_p99_ms": all.percentile_ms(99.0),
             "final_per_s": self.final_per_s(&load),
-            "by_region": by_region,
+            "by_region": self.by_region(self.run),
             "by_step": self.steps(&finals),
             "seconds": self.seconds(),
             "blocks": finals.len(),
@@ -96,8 +91,15 @@ impl Figures<'_> {
         Spans::new(waits)
     }
 
+    fn by_region(&self, during: &Range<Nanos>) -> BTreeMap<&String, Latency> {
+        let plan = &self.stage.plan;
+        let in_region = |region| Latency::from(&self.waits(during, |id| plan.role(id).region == region));
+        plan.scenario.profile.regions.iter().zip((0..).map(in_region)).collect()
+    }
+
     pub(super) fn receipts(&self, during: &Range<Nanos>) -> usize {
-        self.steady()
+        self.diaries
+            .iter()
             .flat_map(|diary| &diary.waits)
             .filter(|(at, wait)| during.contains(&(at + wait)))
             .count()
@@ -115,8 +117,7 @@ impl Figures<'_> {
             let span = end..end + nanos(seconds);
             end = span.end;
             let least = slowest_per_s(finals, &(span.start / US + RAMP_US..span.end / US));
-            let rates =
-                json!({ "rate": rate, "final_per_s": self.final_per_s(&span), "final_per_s_min": least });
+            let rates = json!({ "rate": rate, "final_per_s": self.final_per_s(&span), "final_per_s_min": least, "by_region": self.by_region(&span) });
             with_latency(rates, &self.waits(&span, |_| true))
         };
         self.stage.plan.scenario.steps().into_iter().map(measure).collect()

@@ -4,22 +4,27 @@ use std::iter;
 use std::sync::Arc;
 use std::time::Duration;
 
-use rand::Rng;
+use rand::rngs::SmallRng;
+use rand::{Rng, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 use tidewater_chain::{Batch, Block, EpochRecord, Record, Slot, ValidatorId};
 use tidewater_ledger::Ledger;
 use tidewater_scenario::brake::Brake;
 use tidewater_scenario::seed;
 use tidewater_validator::{
-    Admission, Answer, Command, Event, Job, JobQueue, LINKS_INTERVAL, Lane, Machine, Message, Priority,
-    Query, Recipients, Setup, Time, Validator,
+    Admission, Answer, Command, Event, Job, LINKS_INTERVAL, Lane, Machine, Message, Priority, Query,
+    Recipients, Setup, Time, Validator,
 };
 
 use super::costs::{self, Meter};
+use super::desk::{Desk, Order};
 use super::diary::{Diary, Thread};
-use super::link::{Arrival, Departure, Link};
+use super::link::{Arrival, Link, Shared};
+use super::merchants::Pulse;
+use super::processors::Strand;
 use super::received::Received;
 use super::stage::Stage;
+use super::threads::{Pools, Single, Turn};
 use super::{BATCHES, MS, Nanos, SECOND, clients, nanos};
 use crate::agenda::Agenda;
 use crate::crypto::{StandInSigner, StandInVerifier};
@@ -42,9 +47,8 @@ struct Process {
     core: Nanos,
     votes: Nanos,
     slices: Nanos,
-    workers: Vec<Nanos>,
-    /// What waits for one of those.
-    jobs: JobQueue,
+    pools: Pools,
+    desk: Desk,
     reader: Nanos,
     syncer: Nanos,
 }
@@ -58,7 +62,10 @@ impl Process {
 }
 
 pub(super) struct Host<'a> {
-    id: ValidatorId,
+    pub(super) id: ValidatorId,
+    /// See [`Strand::process`].
+    key: u64,
+    are_cores_shared: bool,
     stage: &'a Stage,
     rng: ChaCha8Rng,
     meter: Arc<Meter>,
@@ -79,9 +86,11 @@ pub(super) struct Host<'a> {
 }
 
 impl<'a> Host<'a> {
-    pub(super) fn new(id: ValidatorId, stage: &'a Stage) -> Self {
+    pub(super) fn new(id: ValidatorId, stage: &'a Stage, are_cores_shared: bool) -> Self {
         let mut host = Self {
             id,
+            key: seed::rng(stage.plan.scenario.seed, "threads", id.into()).random(),
+            are_cores_shared,
             stage,
             rng: seed::rng(stage.plan.scenario.seed, "forecast", id.into()),
             meter: Arc::new(Meter::new(StandInVerifier(stage.chain.clone()), stage.slowdown(id))),
@@ -139,7 +148,7 @@ impl<'a> Host<'a> {
             machine,
             started_at: now,
             link: Link::new(
-                (self.id, self.diary.kills.len() as u32),
+                (self.id, self.diary.kills.len() as u32, self.key),
                 &self.stage.everyone,
                 self.stage.link_mbit(self.id),
                 tuning.pace(chain, &self.stage.everyone, self.id),
@@ -149,8 +158,13 @@ impl<'a> Host<'a> {
             core: now,
             votes: now,
             slices: now,
-            workers: vec![now; plan.scenario.workers.unwrap_or(DEFAULT_WORKERS).max(1)],
-            jobs: JobQueue::default(),
+            pools: Pools::new(
+                self.key,
+                plan.scenario.workers.unwrap_or(DEFAULT_WORKERS).max(1),
+                self.are_cores_shared,
+                now,
+            ),
+            desk: Desk::new(),
             reader: now,
             syncer: now,
         });
@@ -188,6 +202,7 @@ impl<'a> Host<'a> {
 
     pub(super) fn open_to_clients(&mut self, start: Nanos) {
         self.sync_time = self.stage.machines.sync_ms.map_or(costs::SYNC, |ms| ms * MS);
+        self.sync_time += self.stage.plan.weakness(self.id).map_or(0, |it| it.sync_ms * MS);
         if self.stage.steady.contains(&self.id) {
             self.diary.received =
                 Received::new(start..start + nanos(self.stage.plan.scenario.load_seconds()));
@@ -199,11 +214,20 @@ impl<'a> Host<'a> {
         }
     }
 
+    pub(super) fn pulse(&self) -> Option<Pulse> {
+        let height = self.process.as_ref()?.machine.validator().ledger().tip().height;
+        Some(Pulse { life: self.diary.kills.len(), height })
+    }
+
+    pub(super) fn desk(&mut self) -> Option<&mut Desk> {
+        self.process.as_mut().map(|process| &mut process.desk)
+    }
+
     pub(super) fn owes_answers(&self) -> bool {
         self.diary.waits.len() < self.diary.offered.len()
     }
 
-    pub(super) fn run_until(&mut self, end: Nanos, out: &mut Vec<Departure>) {
+    pub(super) fn run_until(&mut self, end: Nanos, shared: &mut Shared) {
         let Some(mut process) = self.process.take() else {
             return self.inbound.iter_mut().for_each(Vec::clear);
         };
@@ -214,20 +238,24 @@ impl<'a> Host<'a> {
             let tick = process.started_at + process.machine.deadline().since_start().as_nanos() as Nanos;
             let others =
                 process.results.next_at().min(self.orders.next_at()).min(process.link.next_arrival_at());
-            process.core = process.core.max(tick.min(others).min(end));
+            process.core = process.core.max(tick.min(others).min(process.desk.next_at()).min(end));
             if process.core >= end {
                 break;
             } else if tick <= process.core {
-                self.handle(&mut process, Event::Tick, out);
+                self.handle(&mut process, Event::Tick, shared);
             } else if let Some((_, event)) = process.results.pop_by(process.core) {
-                self.handle(&mut process, event, out);
+                self.handle(&mut process, event, shared);
             } else if self.orders.next_at() <= process.core {
-                self.submit(&mut process, out);
-            } else if let Some(arrival) = process.link.receive(&mut self.diary) {
-                self.receive(&mut process, &arrival, out);
+                self.submit(&mut process, shared);
+            } else if process.desk.next_at() <= process.core {
+                self.check_orders(&mut process, shared);
+            } else if let Some(arrival) =
+                process.link.receive(process.core, &mut shared.processors, &mut self.diary)
+            {
+                self.receive(&mut process, &arrival, shared);
             }
         }
-        process.link.transmit_until(end, (self.stage, out), &mut self.diary, &mut self.rng);
+        process.link.transmit_until(end, (self.stage, shared), &mut self.diary, &mut self.rng);
         if end >= process.look_at {
             process.look_at = end + LINKS_INTERVAL.as_nanos() as Nanos;
             process.results.add(end, process.link.read(end));
@@ -236,14 +264,29 @@ impl<'a> Host<'a> {
     }
 
     /// Submits all that is due in one batch, as the node does.
-    fn submit(&mut self, process: &mut Process, out: &mut Vec<Departure>) {
+    fn submit(&mut self, process: &mut Process, shared: &mut Shared) {
         let expires =
             process.machine.validator().ledger().tip().height + self.stage.plan.scenario.expiry_blocks;
         self.submitted = iter::from_fn(|| self.orders.pop_by(process.core)).map(|(_, it)| it).collect();
         let transfer =
             |&at: &Nanos| clients::transfer(&self.stage.allocations, (self.id, at), expires, &mut self.rng);
         let batch = Batch::new(&self.stage.chain.id(), self.submitted.iter().map(transfer).collect());
-        self.handle(process, Event::Submit { ticket: 0, batch: Arc::new(batch) }, out);
+        self.handle(process, Event::Submit { ticket: 0, batch: Arc::new(batch) }, shared);
+    }
+
+    /// Checks the signatures of what roaming clients have sent, off the core thread, and then submits it.
+    fn check_orders(&mut self, process: &mut Process, shared: &mut Shared) {
+        let Stage { allocations, chain, .. } = self.stage;
+        let transfer = |&Order { merchant, number, expires }: &Order| {
+            let mut rng = SmallRng::seed_from_u64(u64::from(merchant) << 32 | u64::from(number));
+            clients::transfer(allocations, (merchant, number.into()), expires, &mut rng)
+        };
+        let batch =
+            Batch::new(&chain.id(), process.desk.take_batch(process.core).iter().map(transfer).collect());
+        let cost = self.meter.of_signatures(batch.ids().len()) + costs::REQUEST * batch.ids().len() as Nanos;
+        self.diary.on_work(process.core, Thread::Workers, cost);
+        process.desk.free_at = shared.processors.finish(Single::Desk.of(self.key), process.core, cost);
+        process.results.add(process.desk.free_at, Event::Submit { ticket: 0, batch: Arc::new(batch) });
     }
 
     fn on_admitted(&mut self, now: Nanos, verdicts: Vec<Admission>) {
@@ -261,23 +304,27 @@ impl<'a> Host<'a> {
     fn receive(
         &mut self,
         process: &mut Process,
-        &Arrival { from, session, counter, ref run, .. }: &Arrival,
-        out: &mut Vec<Departure>,
+        &Arrival { from, session, counter, ref run, loss, .. }: &Arrival,
+        shared: &mut Shared,
     ) {
         let plan = &self.stage.plan;
         let abroad = plan.role(from).region != plan.role(self.id).region;
         for (counter, datagram) in (counter..).zip(run.messages()) {
-            if !(abroad && self.rng.random_bool(plan.scenario.profile.loss_percent / 100.0)) {
+            let is_lost = (abroad && self.rng.random_bool(plan.scenario.profile.loss_percent / 100.0))
+                || (loss > 0.0 && self.rng.random_bool(loss.into()));
+            if !is_lost {
                 process.link.meter.record(Duration::from_nanos(process.core), from, session, counter);
                 self.diary.received.count(process.core, &datagram.message, datagram.udp_payload_bytes());
-                self.handle(process, Event::Message { from, message: datagram.message.clone() }, out);
+                self.handle(process, Event::Message { from, message: datagram.message.clone() }, shared);
             }
         }
     }
 
     /// Its commands take effect when the core thread is done with the event.
-    fn handle(&mut self, process: &mut Process, event: Event, out: &mut Vec<Departure>) {
+    fn handle(&mut self, process: &mut Process, event: Event, shared: &mut Shared) {
         let (mut commands, mut cost) = (std::mem::take(&mut self.commands), costs::of_event(&event));
+        // If its time is being stolen, it sees the clock only afterwards.
+        process.core = shared.processors.resume(Single::Core.of(self.key), process.core);
         process.machine.handle(Time::from_nanos(process.core - process.started_at), event, &mut commands);
         cost += self.meter.read();
         for command in &commands {
@@ -288,13 +335,13 @@ impl<'a> Host<'a> {
             }
         }
         self.diary.on_work(process.core, Thread::Core, cost);
-        process.core += cost;
-        self.work(process, 0);
-        commands.drain(..).for_each(|command| self.obey(process, command, out));
+        process.core = shared.processors.finish(Single::Core.of(self.key), process.core, cost);
+        self.work(process, 0, shared);
+        commands.drain(..).for_each(|command| self.obey(process, command, shared));
         self.commands = commands;
     }
 
-    fn obey(&mut self, process: &mut Process, command: Command, out: &mut Vec<Departure>) {
+    fn obey(&mut self, process: &mut Process, command: Command, shared: &mut Shared) {
         let now = process.core;
         match command {
             Command::Send { to, priority, messages } => {
@@ -302,27 +349,38 @@ impl<'a> Host<'a> {
                     let bytes: usize = messages.iter().map(Message::size).sum();
                     *self.diary.served.entry((now / SECOND, peer)).or_default() += bytes as u64;
                 }
-                process.link.transmit_until(now, (self.stage, out), &mut self.diary, &mut self.rng);
+                process.link.transmit_until(now, (self.stage, shared), &mut self.diary, &mut self.rng);
                 self.diary.overflows += u64::from(!process.link.send(now, to, priority, messages));
             }
             Command::Run(job) => match job.lane() {
-                Lane::Votes => process.votes = self.run(process, job, process.votes.max(now)),
-                Lane::Slices => process.slices = self.run(process, job, process.slices.max(now)),
-                // A worker stands for a core here, so these lanes share them.
+                Lane::Votes => {
+                    process.votes =
+                        self.run(process, job, (Single::Votes.of(self.key), process.votes.max(now)), shared)
+                }
+                Lane::Slices => {
+                    process.slices =
+                        self.run(process, job, (Single::Slices.of(self.key), process.slices.max(now)), shared)
+                }
                 Lane::Intake | Lane::Workers | Lane::Background | Lane::Snapshots => {
-                    process.jobs.push(job);
-                    self.work(process, now);
+                    process.pools.push(job);
+                    self.work(process, now, shared);
                 }
             },
-            Command::Cancel(source) => drop(process.jobs.take(source)),
-            // Here no thread takes the processor from another.
+            Command::Cancel(source) => process.pools.cancel(source),
+            Command::Urge(source) if self.are_cores_shared => {
+                process.pools.urge(source);
+                self.work(process, now, shared);
+            }
             Command::Urge(_) => {}
             Command::Write(record) => self.write(process, record),
             Command::Remember(state) => self.disk.remember(state),
             Command::Sync(number) => {
                 // One that has not yet begun covers this one too.
                 if process.syncer <= now + self.sync_time {
-                    process.syncer = process.syncer.max(now) + self.sync_time;
+                    let cost = if self.are_cores_shared { costs::WRITE } else { 0 };
+                    let written_at =
+                        shared.processors.finish(Single::Disk.of(self.key), process.syncer.max(now), cost);
+                    process.syncer = written_at + self.sync_time;
                 }
                 process.results.add(process.syncer, Event::Synced(number));
             }
@@ -331,8 +389,11 @@ impl<'a> Host<'a> {
                 process.reader = process.reader.max(now) + costs::of_read(&answer);
                 process.results.add(process.reader, Event::Loaded { query, answer });
             }
+            Command::Admitted { verdicts, .. } if self.stage.machines.roaming_clients => {
+                process.desk.on_admitted(now, &verdicts)
+            }
             Command::Admitted { verdicts, .. } => self.on_admitted(now, verdicts),
-            Command::Final { block, .. } => self.announce(now, &block),
+            Command::Final { block, .. } => self.announce(process, &block),
             Command::Leap(snapshot) => {
                 self.violation = self.disk.leap(*snapshot).err().or(self.violation.take())
             }
@@ -343,17 +404,21 @@ impl<'a> Host<'a> {
     }
 
     /// Hands waiting jobs to the workers that have become free by now, to begin then, but not before `earliest`.
-    fn work(&mut self, process: &mut Process, earliest: Nanos) {
-        while let Some((free_at, worker)) = process.workers.iter().copied().zip(0..).min()
-            && free_at <= process.core
-            && let Some(job) = process.jobs.pop()
-        {
-            process.workers[worker] = self.run(process, job, free_at.max(earliest));
+    fn work(&mut self, process: &mut Process, earliest: Nanos, shared: &mut Shared) {
+        while let Some(Turn { job, since, strand, place }) = process.pools.next_turn(process.core) {
+            let done_at = self.run(process, job, (strand, since.max(earliest)), shared);
+            process.pools.occupy(place, done_at);
         }
     }
 
     /// Returns when the job is done.
-    fn run(&mut self, process: &mut Process, job: Job, begins_at: Nanos) -> Nanos {
+    fn run(
+        &mut self,
+        process: &mut Process,
+        job: Job,
+        (strand, begins_at): (Strand, Nanos),
+        shared: &mut Shared,
+    ) -> Nanos {
         let thread = if job.lane() == Lane::Votes { Thread::Votes } else { Thread::Workers };
         let delay = self.brake.delay(&job).as_nanos() as Nanos;
         // Most of these are looked up and not run, so the meter sees nothing of them.
@@ -373,11 +438,15 @@ impl<'a> Host<'a> {
             return begins_at;
         };
         let cost = costs::of_job(&outcome, known_cost.unwrap_or(0).max(self.meter.read()), self.slowdown);
-        let cost =
-            if thread == Thread::Workers { (cost as f64 * self.slowdown) as Nanos + delay } else { cost };
-        self.diary.on_work(begins_at, thread, cost);
-        process.results.add(begins_at + cost, Event::Done(outcome));
-        begins_at + cost
+        let (cost, delay) = if thread == Thread::Workers {
+            ((cost as f64 * self.slowdown) as Nanos, delay)
+        } else {
+            (cost, 0)
+        };
+        self.diary.on_work(begins_at, thread, cost + delay);
+        let done_at = shared.processors.finish(strand, begins_at, cost) + delay;
+        process.results.add(done_at, Event::Done(outcome));
+        done_at
     }
 
     /// A full block takes 6 MB, so the disks hold only final ones, and all hosts hold the same copy.
@@ -408,13 +477,16 @@ impl<'a> Host<'a> {
         }
     }
 
-    fn announce(&mut self, now: Nanos, block: &Arc<Block>) {
-        let settled = self.stage.settle(block);
+    fn announce(&mut self, process: &mut Process, block: &Arc<Block>) {
+        let (now, settled) = (process.core, self.stage.settle(block));
         if settled.block.id() != block.id() {
             self.violation = Some(format!("both {:?} and {:?} are final", settled.block.id(), block.id()));
         }
         self.stage.chain.on_final(block.header());
         self.diary.on_final(now, self.stage.chain.timeline(), block.id().slot);
+        if self.stage.machines.roaming_clients {
+            return process.desk.on_final(now, &settled.scheduled);
+        }
         let answered_at = now + self.stage.wire(self.id, self.id);
         self.diary
             .waits

@@ -20,6 +20,15 @@ use super::{MS, Nanos, SECOND, nanos, received, storm};
 /// The relays that are listed, by their rank in stake.
 const RELAY_RANKS: [usize; 4] = [1, 10, 100, 1000];
 
+/// What no validator counts.
+pub(super) struct Totals {
+    /// By the machines' ways out.
+    pub(super) dropped: u64,
+    /// Those of roaming clients.
+    pub(super) attempts: u64,
+    pub(super) busy: u64,
+}
+
 /// What a forecast found. Printing it gives all the figures.
 #[derive(Debug, PartialEq)]
 pub struct Forecast {
@@ -47,7 +56,12 @@ pub struct Forecast {
 }
 
 impl Forecast {
-    pub(super) fn new(stage: &Stage, diaries: &[Diary], run: Range<Nanos>, dropped: u64) -> Self {
+    pub(super) fn new(
+        stage: &Stage,
+        diaries: &[Diary],
+        run: Range<Nanos>,
+        Totals { dropped, attempts, busy }: Totals,
+    ) -> Self {
         let rows = slots::rows(stage, diaries, &run);
         let waits = || diaries.iter().flat_map(|diary| diary.waits.iter().copied());
         let worst = |of: fn(&Row) -> u64| rows.iter().map(of).max().unwrap_or(0);
@@ -64,6 +78,14 @@ impl Forecast {
         let mut lines = [seconds(diaries), received, relays(stage, diaries), counts(diaries)].concat();
         lines.extend(
             (dropped > 0).then(|| format!("Machines dropped {dropped} datagrams from their queues.")),
+        );
+        let dropped_in: u64 = diaries.iter().map(|diary| diary.dropped_in).sum();
+        lines.extend(
+            (dropped_in > 0).then(|| format!("Validators dropped {dropped_in} datagrams on their way in.")),
+        );
+        lines.extend(
+            (attempts > 0)
+                .then(|| format!("Clients made {attempts} attempts, and were told `busy` {busy} times.")),
         );
         lines.extend(restarts(diaries));
         lines.push(format!("The load began at {} ms. Times are p50 / p99 / most, in ms.", run.start / MS));

@@ -22,7 +22,8 @@ const ACCOUNTS: u64 = 1_000;
 /// Wires are taken to be at least this long.
 const LEAST_WIRE: Nanos = MS;
 
-/// A final block, and when each host's clients had meant to send their transfers in it.
+/// A final block, and when each host's clients had meant to send their transfers in it. With roaming clients, it has each
+/// merchant's numbers instead.
 pub(super) struct Settled {
     pub(super) block: Arc<Block>,
     pub(super) scheduled: Vec<Vec<Nanos>>,
@@ -62,15 +63,23 @@ impl Stage {
         steady.retain(|&id| replacement.as_ref().is_none_or(|it| id < it.leavers.start));
         ensure!(!steady.is_empty(), "a forecast needs an honest validator that is never killed");
         let round_trips = plan.scenario.profile.rtt_ms.iter().flatten();
+        let load_shares = match machines.roaming_clients {
+            true => vec![0.0; plan.roles.len()],
+            false => clients::shares(&plan, &steady),
+        };
+        let mut tunings = plan.ids().map(|id| plan.tuning(id)).collect::<Result<Vec<_>>>()?;
+        if machines.has_long_fan_outs {
+            tunings.iter_mut().for_each(|tuning| tuning.longest_short_fan_out = 0);
+        }
         Ok(Self {
             machines,
             chain: Arc::new(chain),
             everyone,
             replacement,
             allocations,
-            tunings: plan.ids().map(|id| plan.tuning(id)).collect::<Result<_>>()?,
+            tunings,
             liars,
-            load_shares: clients::shares(&plan, &steady),
+            load_shares,
             steady,
             shortest_wire: round_trips.map(|&ms| one_way(ms)).min().unwrap_or(LEAST_WIRE),
             workers: Mutex::default(),
@@ -120,7 +129,7 @@ impl Stage {
     pub(super) fn settle(&self, block: &Arc<Block>) -> Arc<Settled> {
         let (mut finals, height) = (self.finals.write(), block.header().height as usize);
         if finals.len() < height {
-            let mut scheduled = vec![Vec::new(); self.plan.roles.len()];
+            let mut scheduled = vec![Vec::new(); self.plan.roles.len().max(self.plan.merchants.len())];
             for (host, at) in block.body().transfers().iter().map(clients::origin) {
                 scheduled.get_mut(host).into_iter().for_each(|times: &mut Vec<_>| times.push(at));
             }

@@ -1,12 +1,15 @@
-//! What lies between the hosts' links and the wires: the way out of a machine that several share, and a partition.
+//! What lies between the hosts' links and the wires: the way out of a machine that several share, and the faults of links.
 
+use std::collections::BTreeMap;
 use std::ops::Range;
 
-use tidewater_chain::ValidatorId;
+use tidewater_chain::{ValidatorId, ValidatorSet};
 use tidewater_scenario::Machines;
 use tidewater_scenario::fault::{Fault, Timed};
 
-use super::link::{Departure, Mail, wire_bytes};
+use super::inbox::Buffer;
+use super::link::{Arrival, Departure, Mail, Shared, wire_bytes};
+use super::processors::{Processors, Strand};
 use super::{MS, Nanos, SECOND};
 
 /// What a rented machine's queue held. A fan-out to 1,200 peers is longer.
@@ -18,27 +21,34 @@ pub(super) struct Uplink {
     datagram_time: Nanos,
     drained_at: Nanos,
     line: Option<Line>,
-    /// What the machine's hosts have sent in this step.
-    pub(super) departures: Vec<Departure>,
+    /// Where cores are shared, a thread among the others empties this queue.
+    queue: Buffer,
+    strand: Strand,
     pub(super) dropped: u64,
 }
 
 impl Uplink {
-    pub(super) fn new(machines: &Machines) -> Self {
+    pub(super) fn new(machines: &Machines, key: u64) -> Self {
         let datagram_time = machines.machine_datagrams_per_s.map_or(0, |rate| SECOND / rate.max(1));
         let line = machines.machine_mbit.map(|mbit| Line {
             mbit: mbit.max(1),
             queue: machines.machine_queue_ms.map(|ms| ms * MS),
             paid_at: 0,
         });
-        Self { datagram_time, drained_at: 0, line, departures: Vec::new(), dropped: 0 }
+        let strand = Strand { process: key, number: 0, gives_way: false };
+        Self { datagram_time, drained_at: 0, line, queue: Buffer::new(QUEUE_DATAGRAMS), strand, dropped: 0 }
     }
 
-    pub(super) fn pass_on(&mut self, sides: &Sides, mail: &mut Mail) {
+    pub(super) fn pass_on(
+        &mut self,
+        Shared { processors, departures }: &mut Shared,
+        wires: &Wires,
+        mail: &mut Mail,
+    ) {
         if self.datagram_time > 0 || self.line.is_some() {
-            self.departures.sort_by_key(|departure| departure.at);
+            departures.sort_by_key(|departure| departure.at);
         }
-        for Departure { at, mut arrival } in self.departures.drain(..) {
+        for Departure { at, mut arrival } in departures.drain(..) {
             let datagrams = arrival.run.messages().len() as u64;
             let Some(delay) = self.line.as_mut().map_or(Some(0), |it| it.delay(at, wire_bytes(&arrival.run)))
             else {
@@ -47,17 +57,32 @@ impl Uplink {
             };
             arrival.at += delay;
             if self.datagram_time > 0 {
-                if self.drained_at > at + QUEUE_DATAGRAMS * self.datagram_time {
+                if !self.enqueue(at, datagrams, processors) {
                     self.dropped += datagrams;
                     continue;
                 }
-                self.drained_at = self.drained_at.max(at) + datagrams * self.datagram_time;
                 arrival.at += self.drained_at - at;
             }
-            if sides.connect(arrival.from, arrival.run.to) {
+            if wires.carry(&mut arrival) {
                 mail[usize::from(arrival.run.to)].push(arrival);
             }
         }
+    }
+
+    /// Says whether there was room.
+    fn enqueue(&mut self, at: Nanos, datagrams: u64, processors: &mut Processors) -> bool {
+        let is_full = match processors.are_shared() {
+            true => self.queue.is_full(at),
+            false => self.drained_at > at + QUEUE_DATAGRAMS * self.datagram_time,
+        };
+        if !is_full {
+            self.drained_at =
+                processors.finish(self.strand, self.drained_at.max(at), datagrams * self.datagram_time);
+            if processors.are_shared() {
+                self.queue.hold(datagrams, self.drained_at);
+            }
+        }
+        !is_full
     }
 }
 
@@ -80,22 +105,40 @@ impl Line {
     }
 }
 
-/// Each validator's side of a partition. One that is on none reaches all.
+/// What has been done to the links since they last healed.
 #[derive(Default)]
-pub(super) struct Sides(Vec<Option<usize>>);
+pub(super) struct Wires {
+    /// Each validator's side of a partition. One that is on none reaches all.
+    sides: BTreeMap<ValidatorId, usize>,
+    /// The links to and from these have so much more delay and loss.
+    degraded: (ValidatorSet, Nanos, f32),
+}
 
-impl Sides {
-    pub(super) fn new(validators: usize, sides: &[Vec<ValidatorId>]) -> Self {
-        let mut side_of = vec![None; validators];
-        for (side, members) in sides.iter().enumerate() {
-            members.iter().for_each(|&id| side_of[usize::from(id)] = Some(side));
+impl Wires {
+    pub(super) fn apply(&mut self, fault: &Fault) {
+        match fault {
+            Fault::Partition { sides, .. } => {
+                let members =
+                    sides.iter().enumerate().flat_map(|(side, ids)| ids.iter().map(move |&id| (id, side)));
+                self.sides = members.collect();
+            }
+            Fault::Degrade { validators, delay_ms, loss_percent } => {
+                let loss = (loss_percent / 100.0).clamp(0.0, 1.0) as f32;
+                self.degraded = (validators.iter().copied().collect(), super::nanos(delay_ms / 1e3), loss);
+            }
+            Fault::Heal => *self = Self::default(),
+            _ => {}
         }
-        Self(side_of)
     }
 
-    fn connect(&self, from: ValidatorId, to: ValidatorId) -> bool {
-        let side = |id: ValidatorId| self.0.get(usize::from(id)).copied().flatten();
-        side(from).zip(side(to)).is_none_or(|(ours, theirs)| ours == theirs)
+    /// Says whether it gets there at all.
+    fn carry(&self, arrival: &mut Arrival) -> bool {
+        let ((struck, delay, loss), ends) = (&self.degraded, [arrival.from, arrival.run.to]);
+        if ends.iter().any(|&id| struck.contains(id)) {
+            (arrival.at, arrival.loss) = (arrival.at + delay, *loss);
+        }
+        let [ours, theirs] = ends.map(|id| self.sides.get(&id));
+        ours.zip(theirs).is_none_or(|(ours, theirs)| ours == theirs)
     }
 }
 

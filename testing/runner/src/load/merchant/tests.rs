@@ -6,6 +6,8 @@ use tidewater_scenario::plan::Host;
 
 use super::*;
 
+const PATIENCE_US: Micros = 1500 * MS;
+
 const T: Micros = 100 * SECOND;
 const ID: TransferId = Hash([1; 32]);
 

@@ -4,7 +4,8 @@ use std::cmp::Reverse;
 
 use tidewater_api::HEARTBEAT_INTERVAL;
 use tidewater_chain::{Height, ValidatorId};
-use tidewater_scenario::clock::{MS, Micros, SECOND};
+
+use crate::clock::{MS, Micros, SECOND};
 
 /// Three heartbeats missed, and a stream is given up.
 const SILENCE_US: Micros = 3 * HEARTBEAT_INTERVAL.as_micros() as Micros;
@@ -17,11 +18,24 @@ const MAX_LAG_BLOCKS: Height = 2;
 /// The stream in use, and one to turn to at once.
 const WANTED_STREAMS: usize = 2;
 
+/// How long a transfer may go unanswered before it is sent elsewhere, at the usual slot time.
+const PATIENCE_US: Micros = 1500 * MS;
+const PATIENCE_SLOTS: f64 = 3.75;
+/// That wait grows with each attempt, up to so many times.
+pub const MAX_PATIENCE_FACTOR: u32 = 3;
+/// The wait after a refusal that names none.
+pub const RETRY_AFTER_US: Micros = 200 * MS;
+
+/// How long a transfer's first attempt may go unanswered, on a chain with such slots.
+pub fn patience_us(slot_ms: u32) -> Micros {
+    PATIENCE_US.max((PATIENCE_SLOTS * f64::from(slot_ms) * MS as f64) as Micros)
+}
+
 /// A place in a merchant's list of validators.
-pub(super) type Route = usize;
+pub type Route = usize;
 
 /// A merchant's validators, nearest first.
-pub(super) struct Routes {
+pub struct Routes {
     links: Vec<Link>,
     /// The one that counts as the nearest. The rest follow it in turn.
     first: Route,
@@ -51,14 +65,15 @@ enum State {
 }
 
 impl Routes {
-    pub(super) fn new(validators: &[ValidatorId], patience_us: Micros) -> Self {
+    /// Among these `validators`, of which one counts as stuck once its height has stood still for `patience_us`.
+    pub fn new(validators: &[ValidatorId], patience_us: Micros) -> Self {
         let links = validators.iter().map(|&validator| Link { validator, ..Link::default() });
         Self { links: links.collect(), first: 0, patience_us }
     }
 
     /// The shipped clients' rule, for a transfer that had to be sent again: whoever answered is asked first from now on, or
     /// the next if that is the one which was slow.
-    pub(super) fn follow(&mut self, answered: Route, was_slow: bool) {
+    pub fn follow(&mut self, answered: Route, was_slow: bool) {
         self.first = (answered + usize::from(was_slow)) % self.links.len();
     }
 
@@ -66,13 +81,14 @@ impl Routes {
         (self.first..self.links.len()).chain(0..self.first)
     }
 
-    pub(super) fn validator(&self, route: Route) -> ValidatorId {
+    /// Where `route` leads.
+    pub fn validator(&self, route: Route) -> ValidatorId {
         self.links[route].validator
     }
 
     /// The nearest good route, or failing that the open one that is furthest on. It is `avoid` only if there is no
     /// other as good.
-    pub(super) fn best(&self, now_us: Micros, avoid: Option<Route>) -> Option<Route> {
+    pub fn best(&self, now_us: Micros, avoid: Option<Route>) -> Option<Route> {
         let open = self.in_turn().filter(|route| self.links[*route].state == State::Open);
         open.min_by_key(|&route| {
             let (good, avoided) = (self.is_good(route, now_us), Some(route) == avoid);
@@ -81,12 +97,12 @@ impl Routes {
     }
 
     /// Whether its validator is about as far on as any other. One that is not may be cut off.
-    pub(super) fn keeps_up(&self, route: Route) -> bool {
+    pub fn keeps_up(&self, route: Route) -> bool {
         self.links.iter().all(|other| other.height <= self.links[route].height + MAX_LAG_BLOCKS)
     }
 
     /// A route that has ceased to keep up since the last call.
-    pub(super) fn take_fallen_behind(&mut self) -> Option<Route> {
+    pub fn take_fallen_behind(&mut self) -> Option<Route> {
         (0..self.links.len()).find(|&route| {
             let lags = !self.keeps_up(route);
             !std::mem::replace(&mut self.links[route].lags, lags) && lags
@@ -100,7 +116,7 @@ impl Routes {
     }
 
     /// The routes to open now: the closed ones that are nearer than the good ones that we need.
-    pub(super) fn open_wanted(&mut self, now_us: Micros) -> Vec<Route> {
+    pub fn open_wanted(&mut self, now_us: Micros) -> Vec<Route> {
         let (mut opened, mut hopes) = (Vec::new(), 0);
         for route in self.in_turn() {
             let good = self.is_good(route, now_us);
@@ -120,7 +136,7 @@ impl Routes {
     }
 
     /// A route whose stream has said nothing for too long.
-    pub(super) fn silent(&self, now_us: Micros) -> Option<Route> {
+    pub fn silent(&self, now_us: Micros) -> Option<Route> {
         self.links.iter().position(|link| match link.state {
             State::Closed => false,
             State::Opening => now_us > link.since_us + OPENING_US,
@@ -129,13 +145,14 @@ impl Routes {
     }
 
     /// Says whether the stream had been working.
-    pub(super) fn close(&mut self, route: Route, now_us: Micros) -> bool {
+    pub fn close(&mut self, route: Route, now_us: Micros) -> bool {
         let link = &mut self.links[route];
         (link.since_us, link.shunned_until_us) = (now_us, now_us);
         std::mem::take(&mut link.state) == State::Open
     }
 
-    pub(super) fn heard(&mut self, route: Route, now_us: Micros, height: Height) {
+    /// Its validator has spoken, and is at this `height`.
+    pub fn heard(&mut self, route: Route, now_us: Micros, height: Height) {
         let link = &mut self.links[route];
         (link.state, link.since_us) = (State::Open, now_us);
         if height > link.height {
@@ -143,12 +160,13 @@ impl Routes {
         }
     }
 
-    pub(super) fn gave_receipt(&mut self, route: Route, now_us: Micros) {
+    /// A good receipt has come this way.
+    pub fn gave_receipt(&mut self, route: Route, now_us: Micros) {
         self.links[route].receipt_us = now_us;
     }
 
     /// A transfer went unanswered there. If so have all the others, while the chain moved on, leave it be for a while.
-    pub(super) fn timed_out(&mut self, route: Route, now_us: Micros) {
+    pub fn timed_out(&mut self, route: Route, now_us: Micros) {
         let good = self.is_good(route, now_us);
         let link = &mut self.links[route];
         if good && now_us > link.receipt_us + 2 * self.patience_us {

@@ -11,19 +11,19 @@ use sha2::{Digest, Sha512};
 use tidewater_chain::{Domain, Hash, Payment, Signature, Transfer};
 
 /// The secret scalar of the account with this Ed25519 `seed`.
-pub(super) fn secret(seed: &[u8; 32]) -> Scalar {
+pub(crate) fn secret(seed: &[u8; 32]) -> Scalar {
     let digest: [u8; 64] = Sha512::digest(seed).into();
     Scalar::from_bytes_mod_order(clamp_integer(*digest.first_chunk().expect("it has 64 bytes")))
 }
 
-pub(super) struct Signer {
+pub(crate) struct Signer {
     /// Each with its multiple of the base point.
     nonce: (Scalar, EdwardsPoint),
     stride: (Scalar, EdwardsPoint),
 }
 
 impl Signer {
-    pub(super) fn new(rng: &mut impl Rng) -> Self {
+    pub(crate) fn new(rng: &mut impl Rng) -> Self {
         let [nonce, stride] = [(); 2].map(|()| {
             let scalar = Scalar::from_bytes_mod_order(rng.random());
             (scalar, EdwardsPoint::mul_base(&scalar))
@@ -32,7 +32,7 @@ impl Signer {
     }
 
     /// Signs each payment with the [`secret`] of its sender.
-    pub(super) fn sign(&mut self, chain_id: &Hash, payments: &[(Payment, Scalar)]) -> Vec<Transfer> {
+    pub(crate) fn sign(&mut self, chain_id: &Hash, payments: &[(Payment, Scalar)]) -> Vec<Transfer> {
         let next = |_| {
             self.nonce = (self.nonce.0 + self.stride.0, self.nonce.1 + self.stride.1);
             self.nonce

@@ -7,25 +7,29 @@ use std::cmp::Reverse;
 use std::collections::BinaryHeap;
 use std::mem;
 
-use tidewater_chain::TransferId;
-use tidewater_scenario::clock::{Micros, SECOND};
+use crate::Scenario;
+use crate::clock::{Micros, SECOND};
 
 /// Those other retries may come this much faster than the load at its peak.
 const RETRY_FACTOR: f64 = 2.0;
 /// How much unused allowance for retries may pile up.
 const RETRY_BURST_S: f64 = 1.5;
 
+/// Why a transfer is to be sent again.
 #[derive(Clone, Copy, PartialEq)]
-pub(super) enum Reason {
+pub enum Reason {
     /// Its stream has failed, its validator has fallen behind, or no stream was open.
     Stranded,
+    /// A validator has turned it away.
     Refused,
+    /// Its answer is overdue.
     Unanswered,
 }
 
-pub(super) struct Retries {
+/// The transfers that wait to be sent again, each known by a `T`.
+pub struct Retries<T> {
     /// For each reason, oldest first.
-    queues: [BinaryHeap<Reverse<(u32, TransferId)>>; 3],
+    queues: [BinaryHeap<Reverse<(u32, T)>>; 3],
     /// These take turns. No validator holds a refused transfer, and only a liar may hold an unanswered one.
     turns: [Reason; 2],
     per_s: f64,
@@ -34,9 +38,12 @@ pub(super) struct Retries {
     allowed_us: Micros,
 }
 
-impl Retries {
-    /// For a merchant with these shares of the load at its peak, and of what full blocks carry.
-    pub(super) fn new(peak_per_s: f64, capacity_per_s: f64) -> Self {
+impl<T: Ord> Retries<T> {
+    /// For a merchant with this `share` of the load.
+    pub fn new(scenario: &Scenario, share: f64) -> Self {
+        let peak_per_s = share * scenario.peak_rate();
+        let capacity_per_s =
+            share * f64::from(scenario.block_transfers) / (f64::from(scenario.slot_ms) / 1e3);
         Self {
             queues: Default::default(),
             turns: [Reason::Refused, Reason::Unanswered],
@@ -47,18 +54,20 @@ impl Retries {
         }
     }
 
-    pub(super) fn push(&mut self, number: u32, id: TransferId, reason: Reason) {
+    /// Queues the merchant's transfer of this `number`.
+    pub fn push(&mut self, number: u32, id: T, reason: Reason) {
         self.queues[reason as usize].push(Reverse((number, id)));
     }
 
-    pub(super) fn allow_until(&mut self, now_us: Micros) {
+    /// Adds to the allowance for the time since the last call.
+    pub fn allow_until(&mut self, now_us: Micros) {
         let elapsed_s =
             now_us.saturating_sub(mem::replace(&mut self.allowed_us, now_us)) as f64 / SECOND as f64;
         self.allowance = (self.allowance + elapsed_s * self.per_s).min((self.per_s * RETRY_BURST_S).max(1.0));
     }
 
     /// The next, if the allowance lasts. It may have been answered meanwhile, so it costs nothing yet.
-    pub(super) fn pop(&mut self) -> Option<(TransferId, Reason)> {
+    pub fn pop(&mut self) -> Option<(T, Reason)> {
         if self.allowance < 1.0 {
             return None;
         }
@@ -69,7 +78,7 @@ impl Retries {
     }
 
     /// One has been sent again for this reason.
-    pub(super) fn charge(&mut self, reason: Reason) {
+    pub fn charge(&mut self, reason: Reason) {
         self.allowance -= if reason == Reason::Stranded { self.per_s / self.stranded_per_s } else { 1.0 };
         if reason == self.turns[0] {
             self.turns.reverse();

@@ -1,0 +1,3 @@
+# Uneven machines in a forecast
+
+The fit and its checks are being measured.
