@@ -24,6 +24,7 @@ So a read that forgets to ask for a tie fails, and does not pass. The vote and i
 
 - A majority of healthy nodes in the earlier epoch renews the time for which a change counts as pending. Our first draft counted nodes that had never heard of the change, and took a forged receipt beside two stale ones. Now each must name that boundary.
 - The question for the epochs ended once a majority had answered, and leavers can be that majority. While a retirement is pending it now waits for every node, as in Rust.
+- A change from a file first counted as pending by its announcement's date, which retired keys can choose. It now has no grace until a majority grants one, and each proven height shortens that, [as in Rust](readers-and-retired-keys.md).
 - The walk down the headers fetched whole pages of 256, which a follower from a snapshot may lack. It now stops at the wanted block.
 - `renew` before the boundary waited for a busy node until its timeout. It now fails at once, and names the height.
 

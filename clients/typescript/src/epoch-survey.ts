@@ -36,12 +36,8 @@ export class EpochSurvey {
   #isDue(): boolean {
     if (!this.#last) return true;
     const { chain, present } = this.epochs;
-    const latest = chain.epochs.at(-1)!;
-    const blocksLeft = !present.isRetiring
-      ? Infinity
-      : present.epoch === latest
-        ? 0
-        : latest.firstHeight - 1 - this.#last.height;
+    const isOverdue = present.epoch !== present.begun;
+    const blocksLeft = present.isRetiring ? (isOverdue ? 0 : present.blocksLeftAt(this.#last.height)) : Infinity;
     const boundaryMs = Math.max(blocksLeft * chain.genesis.parameters.slot_ms, this.validators.options.patienceMs);
     return this.#last.elapsedMs() > Math.min(present.delayMs / 2, boundaryMs);
   }
@@ -57,10 +53,11 @@ export class EpochSurvey {
       if (status.healthy === false || this.epochs.present.isRetiring) throw new Problem("catching_up");
     });
     const [statuses, latest] = [[...heard.values()], this.epochs.chain.epochs.at(-1)!];
-    if (heard.size)
-      this.#last = { elapsedMs: stopwatch(), height: Math.max(...statuses.map((it) => Number(it.height) || 0)) };
+    if (!heard.size) return;
+    const height = Math.max(...statuses.map((it) => Number(it.height) || 0));
+    this.#last = { elapsedMs: stopwatch(), height };
     const waiting = statuses.filter((it) => it.healthy !== false && it.boundary_height === latest.firstHeight - 1);
-    if (2 * waiting.length > count) this.epochs.present.onPending(latest);
+    this.epochs.present.onHeights(height, 2 * waiting.length > count);
   }
 
   /** A node that is busy counts as slow. */

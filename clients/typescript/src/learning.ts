@@ -55,9 +55,10 @@ export class Epochs {
   }
 
   /** Takes note of a header that is proven final. */
-  note({ slot }: Header): void {
+  note({ slot, height }: Header): void {
     const { number, hash } = this.chain.epochAt(slot);
     this.present.onBegun(this.chain.epochAt(slot));
+    this.present.onFinal(height);
     if (number <= this.#begun) return;
     this.#begun = number;
     // The hash that the caller keeps must only move on.
@@ -150,7 +151,7 @@ export class Epochs {
       if (known?.hash === hashOf(this.chain, proof.change)) continue;
       const isOpen = proof.change.epoch > (this.#trustedEpoch?.number ?? 0);
       ensure(isOpen, "Untrusted", "the node's epoch changes do not lead to the trusted hash");
-      if (extendChain(this.chain, proof)) this.present.onLearned(this.chain.epochs.at(-1)!);
+      if (extendChain(this.chain, proof)) this.present.onLearned();
       yield;
     }
   }

@@ -1,16 +1,22 @@
 // Which epoch a reader with nodes takes for the present one. Only the latest known change can be in doubt, for the next
-// is announced after its boundary. All clients of a chain share what they know of it.
+// is announced after its boundary. Until then the earlier committee must be believed, or payments would stop. But its
+// keys can replay those minutes for ever after, with any dates, so a reader counts them down on its own clock.
 
 import { boundaryAfter, type Chain, type Epoch } from "./chain.js";
+import { MOST_SILENCE_MS } from "./http.js";
 import { isRetiredBy } from "./retirement.js";
 import { stopwatch } from "./stopwatch.js";
 
+/** A reader that has only one node's word allows so many slots for each block before a boundary, since some are skipped. */
+const SLOTS_PER_BLOCK = 2;
+
+/** All clients of a chain share what they know of it. */
 const all = new WeakMap<Chain, Present>();
 
 export class Present {
   #begun = 0;
-  /** What nodes have said of a change that may still be pending: each is the time left in which it counts as such. */
-  #notice?: { epoch: Epoch; leftMs: () => number };
+  /** For how long an epoch may be taken as yet to begin. One that no node has told of has no grace. */
+  #grace?: { epoch: Epoch; elapsedMs: () => number; grantedMs: number };
 
   private constructor(readonly chain: Chain) {}
 
@@ -29,10 +35,10 @@ export class Present {
     return epochs[Math.max(this.#begun, epochs.length - 2)]!;
   }
 
-  /** The same, or the next once its boundary is overdue: retired keys would say for ever that it is yet to come. */
+  /** The same, or the next once its grace is over. */
   get epoch(): Epoch {
-    const latest = this.chain.epochs.at(-1)!;
-    return latest === this.begun || this.#leftMs(latest) > 0 ? this.begun : latest;
+    const [latest, grace] = [this.chain.epochs.at(-1)!, this.#grace];
+    return grace?.epoch === latest && grace.elapsedMs() < grace.grantedMs ? this.begun : latest;
   }
 
   /** Whether the latest change retires the committee of `begun`. */
@@ -44,25 +50,39 @@ export class Present {
     this.#begun = Math.max(this.#begun, number);
   }
 
-  /** A node has just shown the change to `epoch`. One that lies could as well have hidden it. */
-  onLearned(epoch: Epoch): void {
-    this.#give(epoch, 2 * this.delayMs);
+  /** A node has just shown the latest change. One that lies could as well have hidden it. */
+  onLearned(): void {
+    this.#grant(Infinity);
   }
 
-  /** Most nodes say that the change to `epoch` is pending. */
-  onPending(epoch: Epoch): void {
-    this.#give(epoch, Math.max(this.delayMs, this.#leftMs(epoch)));
+  /** The chain is proven to have come to `height`. */
+  onFinal(height: number): void {
+    this.#limit(SLOTS_PER_BLOCK * this.blocksLeftAt(height));
   }
 
-  #give(epoch: Epoch, ms: number): void {
-    const elapsedMs = stopwatch();
-    if (epoch === this.chain.epochs.at(-1)) this.#notice = { epoch, leftMs: () => ms - elapsedMs() };
+  /** No node has claimed more than `height`. If that `isAgreed`, the boundary is still so far off, however late it is. */
+  onHeights(height: number, isAgreed: boolean): void {
+    if (isAgreed) this.#grant(this.blocksLeftAt(height));
+    else if (this.isRetiring) this.#limit(this.blocksLeftAt(height));
   }
 
-  /** A change that came from a file or the caller has only the date of its announcement. */
-  #leftMs(epoch: Epoch): number {
-    if (this.#notice?.epoch === epoch) return this.#notice.leftMs();
-    const { block } = epoch.proof!;
-    return "suffix" in block ? 0 : block.reconfiguration.header.time.unix_ms + 2 * this.delayMs - Date.now();
+  /** Until the latest epoch's first block. */
+  blocksLeftAt(height: number): number {
+    return Math.max(0, this.chain.epochs.at(-1)!.firstHeight - height);
+  }
+
+  #grant(slots: number): void {
+    const grantedMs = this.#spanMs(Math.min(slots, SLOTS_PER_BLOCK * boundaryAfter(this.chain, 1)));
+    this.#grace = { epoch: this.chain.epochs.at(-1)!, elapsedMs: stopwatch(), grantedMs };
+  }
+
+  #limit(slots: number): void {
+    const grace = this.#grace;
+    if (grace) grace.grantedMs = Math.min(grace.grantedMs, grace.elapsedMs() + this.#spanMs(slots));
+  }
+
+  /** With time to ask the nodes again. */
+  #spanMs(slots: number): number {
+    return slots * this.chain.genesis.parameters.slot_ms + MOST_SILENCE_MS;
   }
 }

@@ -228,6 +228,23 @@ test("one node cannot keep a change pending for ever, also while the machine sle
   await assert.rejects(client.submit(world.forged.transfer, signal), { code: "untied" });
 });
 
+test("a change from a file is not pending on its date, which retired keys can choose", async (context) => {
+  const world = replaced(3, ANNOUNCED_AT + 10, Date.now());
+  const [client, signal] = await strict(context, world, world.knowing(), [{ forged: world.forged, tells: true }]);
+  await assert.rejects(client.submit(world.forged.transfer, signal), { code: "untied" });
+});
+
+test("a change is pending no longer than the blocks before its boundary can take", async (context) => {
+  const world = WORLDS["between an announcement and its boundary"];
+  const conduct: Conduct = { height: world.boundary - 10 };
+  const [client, signal] = await strict(context, world, world.fresh(), [conduct]);
+  await client.height(signal);
+  Object.assign(conduct, { forged: world.forged, tells: true });
+  const laterMs = Date.now() + 30_000;
+  context.mock.method(Date, "now", () => laterMs);
+  await assert.rejects(client.submit(world.forged.transfer, signal), { code: "untied" });
+});
+
 test("the nodes are asked again at the boundary of a pending change", async (context) => {
   const world = WORLDS["between an announcement and its boundary"];
   const [leaver, honest]: Conduct[] = [{ height: world.boundary - 10 }, { height: world.boundary - 10 }];
