@@ -2,7 +2,16 @@
 
 from ._native import Chain, Payment, Receipt, Transfer
 from .client import Balance, Client, Order, ProvenBalance
-from .errors import Duplicate, Error, Expired, Invalid, NotProven, Unanswered, Undecided, Untied
+from .errors import (
+    Duplicate,
+    Error,
+    Expired,
+    Invalid,
+    NotProven,
+    Unanswered,
+    Undecided,
+    Untied,
+)
 from .keys import Key, Signer, address_of
 from .watch import Page, Watch
 
