@@ -59,7 +59,7 @@ pub(super) fn check(
     let wanted = volume::number_of(*heights.start())..=volume::number_of(*heights.end());
     let present = folder.numbers()?;
     let chosen = Vec::from_iter(present.iter().copied().filter(|it| wanted.contains(it)));
-    let last = *chosen.last().context("the folder has no file of those blocks; check the path")?;
+    let last = *chosen.last().context("the folder has no file of those blocks; name the one that export-blocks was given, and not a part of it")?;
     let (start, end) = (wanted.start() * BLOCKS + 1, *volume::heights(last).end());
 
     let (bar, mut walk) = (progress("Checking blocks", chosen.len() as u64), Walk::new(start));

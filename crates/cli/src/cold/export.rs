@@ -59,11 +59,11 @@ impl ExportBlocks {
         let present = folder.numbers()?;
         present.last().map(|&number| folder.read(number).context(AGAIN)).transpose()?;
         let is_present = |number| present.binary_search(&number).is_ok();
-        let missing = || wanted.clone().filter(|&number| !is_present(number));
+        let had = present.iter().filter(|it| wanted.contains(it)).count() as u64;
 
-        let bar = progress("Exporting blocks", missing().count() as u64 * BLOCKS);
+        let bar = progress("Exporting blocks", (wanted.end.saturating_sub(wanted.start) - had) * BLOCKS);
         let (mut files, mut bytes, mut saved_epoch, mut stream) = (0, 0, None, None);
-        for number in missing() {
+        for number in wanted.clone().filter(|&it| !is_present(it)) {
             let heights = volume::heights(number);
             let (mut blocks, mut parent) = match stream.take() {
                 Some((blocks, last)) if !is_present(number - 1) => (blocks, last),

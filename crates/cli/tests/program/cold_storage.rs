@@ -41,7 +41,8 @@ fn an_export_writes_only_what_the_folder_lacks_and_never_replaces_a_file() {
     chain.kill(0..1);
     assert_eq!(chain.folder.json("check-blocks cold")["last_height"], 128);
     fs::remove_file(chain.folder.path(FIRST)).unwrap();
-    chain.folder.fails(&both, &["0 files written", "no node gave block 1"]);
+    let endless = export(&chain, 0, &format!("--heights 1-{}", u64::MAX - 1));
+    chain.folder.fails(&endless, &["0 files written", "no node gave block 1"]);
 }
 
 #[test]
