@@ -46,7 +46,7 @@ fn a_member_answers_a_sleepers_search_for_old_certificates_with_forged_ones_in_v
 #[test]
 fn a_sleeper_takes_no_end_of_a_retired_committees_epoch_on_one_members_word() {
     let haunting = haunting(Warning::Sources, &[Route::Epochs]);
-    is_withstood(&Plan::haunted(0, haunting, (1, true), (SECOND, None)), "a forged end is sent");
+    is_withstood(&Plan::haunted(0, haunting, (1, true), (8 * SECOND, None)), "a forged end is sent");
 }
 
 #[test]
