@@ -32,6 +32,7 @@
 - The first version let a sleeper count late votes of the epoch that it had just left. No forged block became final, but it logged and passed on forged certificates, in 33 of the simulator's first 40 seeds. One who comes after the retirement now keeps no voting of that epoch.
 - What has passed on signatures must be taken back when the retirement is learnt: proofs that are held, a snapshot in download or being restored, and the archive's drafts and caches.
 - A validator's own snapshot of the boundary is certified after the next epoch has begun. With the door inside the check of signatures, it would have banned its honest peers. So jobs check only signatures, and the door is asked after them.
+- The first walk fetched each catalogue only once the one above was tied. They are now fetched side by side, and tied afterwards. In the archive's test, five newcomers take over 100 volumes in 10.2 s, with ties or without.
 - Ignoring retired *senders* had also kept a rival change from halting a sleeper. That is now judged by the epoch that has begun.
 
 ## How it is tested
@@ -42,5 +43,5 @@ In a fifth of them the new committee needs the sleeper. [Aimed attacks](../testi
 ## What is left
 
 - A validator that does not know of the retirement is [misled as before](bugs/bug-219-retired-keys-mislead-a-validator.md), and keeps what it has committed.
-- A volume that only retired keys vouch for is handed over only once every header above it has come. So one that is lost for good holds up those below it, until it is restored. The leavers are not released meanwhile.
+- A volume that only retired keys vouch for is handed over only once every header above it has come, unless the newcomer's tree of history has its hash. So one that is lost for good holds up those below it, until it is restored. The leavers are not released meanwhile.
 - Blocks that a sleeper ties by hashes may be committed before their own certificates come. They are then proven through a descendant.

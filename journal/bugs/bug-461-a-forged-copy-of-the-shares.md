@@ -11,4 +11,4 @@ Nothing is deleted, and files below the fork count again as soon as a true volum
 
 **The test** is `a_forged_copy_of_the_shares_is_not_served_and_is_made_again`.
 
-**What is left.** Until the validator has the block above a forged run, it cannot tell. And a file with true headers can have [a false index](bug-462-leavers-can-spoil-an-index.md).
+**What is left.** A validator that lacks both the block above a forged run and those hashes in its tree of history cannot tell. And a file with true headers can have [a false index](bug-462-leavers-can-spoil-an-index.md).

@@ -25,10 +25,12 @@ pub fn volume_blocks(chain: &Chain) -> Height {
     (chain.replay_window() / 4).clamp(1, MAX_VOLUME_BLOCKS)
 }
 
-/// The hash of the block at `height`, if our disk has that block or its child outside the shares.
+/// The hash of the block at `height`, if our disk has that block, its child or its hash outside the shares.
 pub(crate) fn held_hash(chain_id: &Hash, disk: &dyn Disk, height: Height) -> Option<Hash> {
     let own = disk.header(height).map(|header| header.id(chain_id));
-    own.or_else(|| Some(disk.header(height + 1)?.parent)).map(|block| block.hash)
+    own.or_else(|| Some(disk.header(height + 1)?.parent))
+        .map(|block| block.hash)
+        .or_else(|| disk.final_hash(height))
 }
 
 /// What changes only with the committee.

@@ -110,14 +110,23 @@ fn lost_volumes_take_no_headers_from_a_members_forged_catalogue() {
     a_member_offers_lost_volumes(true);
 }
 
+fn proof(of: &World, height: Height) -> FinalityProof {
+    let block = of.block(height);
+    FinalityProof { header: *block.header(), descendants: Vec::new(), finality: of.test.finality(block.id()) }
+}
+
+#[test]
+fn the_tree_of_history_ties_a_restored_block_by_itself() {
+    let mut world = after_a_loss();
+    world.members[4].disk.has_history = true;
+    let (mut archivist, disk) = (world.members[4].archivist.take().unwrap(), &world.members[4].disk);
+    assert_eq!(archivist.admit(disk, &proof(&false_world(), 1)), Err(Refusal::Forged(1)));
+    assert_eq!(archivist.admit(disk, &proof(&world, 1)), Ok(()));
+}
+
 #[test]
 fn a_restored_block_of_a_retired_committee_passes_only_once_headers_lead_down_to_it() {
     let (mut world, forged) = (after_a_loss(), false_world());
-    let proof = |of: &World, height| FinalityProof {
-        header: *of.block(height).header(),
-        descendants: Vec::new(),
-        finality: of.test.finality(of.block(height).id()),
-    };
     let (mut archivist, disk) = (world.members[4].archivist.take().unwrap(), &world.members[4].disk);
     for of in [&forged, &world] {
         assert_eq!(archivist.admit(disk, &proof(of, 1)), Err(Refusal::Unproven(ProofError::Untied)));

@@ -9,7 +9,7 @@ use anyhow::{Context, Result};
 use tidewater_api::FinalBlock;
 use tidewater_archive::{Archivist, Disk, Sample, Space, Volume, volume_blocks};
 use tidewater_chain::{
-    Batch, Block, Body, DEFAULT_BLOCK_LIMIT, Finality, FinalityProof, Header, Height, TRANSFER_BYTES,
+    Batch, Block, Body, DEFAULT_BLOCK_LIMIT, Finality, FinalityProof, Hash, Header, Height, TRANSFER_BYTES,
     Transfer,
 };
 use tidewater_server::report_failure;
@@ -208,6 +208,10 @@ impl Disk for Holdings<'_> {
 
     fn header(&self, height: Height) -> Option<Header> {
         self.found(self.node.archive.header(height)).or_else(|| Some(self.loose_entry(height)?.0))
+    }
+
+    fn final_hash(&self, height: Height) -> Option<Hash> {
+        self.node.archive.block_hash(height)
     }
 
     fn certificates(&self, height: Height) -> Option<Option<Finality>> {
