@@ -625,6 +625,7 @@ The first 47 are numbered by their harm, worst first. Those that are still open 
 - [460. A fence that was logged again moved into the next epoch](bugs/bug-460-a-repeated-fence-crosses-a-boundary.md)
 - [461. A validator served a forged copy of `shares/`](bugs/bug-461-a-forged-copy-of-the-shares.md)
 - [462. Leavers that lie before their release can spoil a volume's index](bugs/bug-462-leavers-can-spoil-an-index.md)
+- [463. A forged change ended a new machine's hearing of its peers](bugs/bug-463-a-forged-change-ends-the-hearing.md)
 - [465. `balance --proven --min-height` believed retired keys beside a slow honest node](bugs/bug-465-a-balance-since-a-height.md)
 - [470. An id with an inflated height disowned its own receipts](bugs/bug-470-inflated-payout-id.md)
 - [480. A clock that was set by hand after a boot was doubted for two minutes](bugs/bug-480-clock-set-by-hand.md)

@@ -4,6 +4,7 @@
 //! before it follows any, and goes on only if they all tell of the same one.
 
 use std::collections::BTreeMap;
+use std::sync::Arc;
 
 use tidewater_chain::{Committee, EpochNumber, Hash, ValidatorId};
 
@@ -16,15 +17,18 @@ use crate::{EpochMessage, Message};
 pub(super) struct Hearsay {
     /// The latest epoch that was known at the start.
     pub(super) known: EpochNumber,
+    /// That of the start. A forged change may unseat the very peer who knows better, so these are asked in any epoch.
+    committee: Arc<Committee>,
     claims: BTreeMap<ValidatorId, (EpochNumber, Hash)>,
     calls: Calls,
 }
 
 impl Hearsay {
-    pub(super) fn new(cx: &Context, committee: &Committee) -> Self {
+    pub(super) fn new(cx: &Context, committee: &Arc<Committee>) -> Self {
         let known = cx.chain.latest_epoch().number;
         Self {
             known,
+            committee: committee.clone(),
             claims: BTreeMap::new(),
             calls: Calls::new(cx.me, committee.size().max(usize::from(cx.me) + 1)),
         }
@@ -32,7 +36,8 @@ impl Hearsay {
 
     /// Peers tell of their epochs unasked only if we seem to lack some. Nothing is sent on a chain that has had no change.
     pub(super) fn ask(&mut self, cx: &mut Context, committee: &Committee) {
-        let is_wanted = |id| self.known > 0 && committee.contains(id) && !self.claims.contains_key(&id);
+        let is_peer = |id| committee.contains(id) || self.committee.contains(id);
+        let is_wanted = |id| self.known > 0 && is_peer(id) && !self.claims.contains_key(&id);
         for peer in self.calls.next(cx.now, cx.timing.hello_interval, is_wanted) {
             cx.effects.send(
                 peer,
@@ -43,6 +48,11 @@ impl Hearsay {
 
     pub(super) fn on_status(&mut self, peer: ValidatorId, latest: EpochNumber, hash: Hash) {
         self.claims.insert(peer, (latest, hash));
+    }
+
+    /// Whether no peer of the start is still to tell of its epochs.
+    pub(super) fn has_heard_all(&self, cx: &Context) -> bool {
+        self.known == 0 || self.committee.ids().all(|id| id == cx.me || self.claims.contains_key(&id))
     }
 
     /// Whether we have every epoch that has been named.

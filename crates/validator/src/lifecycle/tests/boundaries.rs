@@ -258,3 +258,21 @@ fn a_trusted_epoch_is_awaited_until_three_fifths_of_its_stake_answer_from_an_ear
         assert_eq!(found, (waits, waits), "{is_anchored}, {peers} say {answer:?}");
     }
 }
+
+/// A forged change may unseat the honest peer before its link is up, and all who are left have then answered.
+#[test]
+fn a_new_machine_waits_for_each_peers_epoch_even_when_a_whole_committee_has_answered_its_hello() {
+    let bench = Bench::new(&[1; 5]);
+    announce_changes(&bench, 1);
+    let (hash, mut log) = (bench.cx.chain.latest_epoch().hash, on_a_new_machine());
+    log.outside.absence = std::time::Duration::from_secs(3_600);
+    let ours = Lifecycle::new(&bench.cx, &bench.committee, NONCE, &log);
+    let mut starter = Starter(bench, ours);
+    (1..=3).for_each(|peer| starter.1.on_status(peer, 1, hash));
+    starter.hear(1..=4, &AT_GENESIS);
+    starter.after(10);
+    assert!(starter.1.hearing.is_some(), "it goes on without the fourth peer's epoch");
+    starter.1.on_status(4, 1, hash);
+    starter.after(10);
+    assert!(starter.1.hearing.is_none());
+}
