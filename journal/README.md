@@ -60,6 +60,7 @@ A page called *attacked* tells of an attempt to break a design, and is listed af
 - [The frame of protocol 3](protocol-3.md): one `Rules` for each epoch, a version of proofs, and who is ready
 - [Changing the committee on real processes](changing-the-committee.md): the commands, links that follow epochs, and what playing the operator found
 - [One door for every block](the-one-door.md): what ties a retired committee's blocks to the present, on each way into a validator
+- [The root of history](root-of-history.md): what a change commits to, who checks it, and how a node that lacks old blocks gets it
 - [Readers across epochs](readers-across-epochs.md): when clients fetch changes, what they remember, and what retired keys can do
 - [Readers and retired keys](readers-and-retired-keys.md): ties in the place of a vote, a grace before the boundary, and renewal
 - [Fees and issuing](fees-and-issuing.md): where the rules live, when the most fee is fixed, and how to type 12.50
