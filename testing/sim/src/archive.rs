@@ -13,6 +13,7 @@ use tidewater_validator::{Event, Message};
 
 use super::archiver::{Archiver, Errand};
 use super::disk::Disk;
+use super::history::HistoryWalk;
 use super::host::Input;
 use super::oracle::Verdict;
 use super::world::{Happening, World};
@@ -126,11 +127,25 @@ impl World<'_> {
         let is_failing = process.crash_after_commands.is_some();
         let (mut disk, mut out) =
             (View { disk: &mut host.disk, is_failing, published: Vec::new() }, Vec::new());
-        let Archiver { archivist, turn_at, questions, .. } = &mut process.archiver;
+        let Archiver { archivist, turn_at, questions, history, .. } = &mut process.archiver;
+        let mut peaks = None;
         match errand {
             Errand::Turn(at) if at != *turn_at => return Ok(()),
             Errand::Turn(_) => {
                 *turn_at = Micros::MAX;
+                let (validator, chain) = (process.machine.validator(), process.verifier.chain());
+                if validator.lacks_history() && chain.latest_epoch().rules.commits_to_history() {
+                    let walk = history
+                        .get_or_insert_with(|| HistoryWalk::from(validator.ledger().tip(), &chain.id()));
+                    peaks = walk.go_on(&chain.id(), |height| {
+                        let is_it = |it: &Header| it.height == height;
+                        let own = archive::Disk::header(&disk, height);
+                        own.or_else(|| {
+                            archivist.fetch_headers(now, &mut disk, height, &mut out).into_iter().find(is_it)
+                        })
+                    });
+                }
+                history.take_if(|_| peaks.is_some() || !validator.lacks_history());
                 if archivist.turn(now, &mut disk, process.machine.validator().outlook(), &mut out).is_err() {
                     self.oracle.paths.reach("archive: power lost while a share was written");
                     return self.crash(index);
@@ -156,6 +171,10 @@ impl World<'_> {
         }
         self.plan_turn(index);
         out.into_iter().try_for_each(|output| self.obey_archivist(index, output))?;
+        if let Some(peaks) = peaks {
+            self.oracle.paths.reach("history: filled in from the catalogues");
+            self.deliver(index, Input::Event(Box::new(Event::History(peaks))))?;
+        }
         if is_released { self.release(index) } else { Ok(()) }
     }
 

@@ -11,6 +11,7 @@ use tidewater_scenario::seed;
 
 use super::Micros;
 use super::cluster::Cluster;
+use super::history::HistoryWalk;
 use super::plan::Plan;
 
 /// One life of an archivist.
@@ -19,6 +20,7 @@ pub(super) struct Archiver {
     pub(super) liar: Option<LyingArchivist>,
     /// When its next turn is on the agenda.
     pub(super) turn_at: Micros,
+    pub(super) history: Option<HistoryWalk>,
     /// By ticket.
     pub(super) questions: Vec<Question>,
 }
@@ -33,6 +35,7 @@ impl Archiver {
             archivist: Archivist::new(Setup { chain, verifier, me, retained: plan.retained(me), seed }),
             liar: if plan.lie == Some(Lie::Mangle) { liar.map(LyingArchivist::mangling) } else { liar },
             turn_at: Micros::MAX,
+            history: None,
             questions: Vec::new(),
         }
     }

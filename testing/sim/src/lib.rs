@@ -22,6 +22,7 @@ mod follower;
 mod following;
 pub mod forecast;
 mod haunting;
+mod history;
 mod host;
 mod meter;
 mod money;

@@ -162,17 +162,20 @@ impl World<'_> {
         Ok(())
     }
 
+    /// A validator may log a block before the oracle has its ancestors, so each root waits until that has them.
     fn check_root_of_history(&mut self, header: &Header) -> Verdict {
-        let root = self.cluster.chain.history_root(epoch_of(header.slot) as EpochNumber + 1);
-        let Some(root) = root.filter(|_| matches!(header.kind(), BlockKind::Reconfiguration(_))) else {
-            return Ok(());
-        };
-        let mut history = HistoryPeaks::default();
-        let earlier =
-            self.oracle.blocks().iter().filter(|it| (1..header.height).contains(&it.header().height));
-        earlier.for_each(|it| history.push(&it.id().hash));
-        require!(root == history.root(), "one history", "{root:?} in {header:?}");
-        self.oracle.paths.reach("epoch: a change has a root of history");
+        let (chain, unchecked) = (&self.cluster.chain, &mut self.operators.unchecked_roots);
+        if matches!(header.kind(), BlockKind::Reconfiguration(_)) {
+            let root = chain.history_root(epoch_of(header.slot) as EpochNumber + 1);
+            unchecked.extend(root.map(|root| (header.height - 1, root)));
+        }
+        while let Some(entry) = unchecked.first_entry().filter(|it| *it.key() <= self.oracle.height()) {
+            let ((parent, root), mut history) = (entry.remove_entry(), HistoryPeaks::default());
+            let earlier = self.oracle.blocks().iter().filter(|it| (1..=parent).contains(&it.header().height));
+            earlier.for_each(|it| history.push(&it.id().hash));
+            require!(root == history.root(), "one history", "{root:?} after height {parent}");
+            self.oracle.paths.reach("epoch: a change has a root of history");
+        }
         Ok(())
     }
 

@@ -130,6 +130,8 @@ impl Succession {
 /// What a run has seen of its changes so far.
 #[derive(Default)]
 pub(super) struct Operators {
+    /// The roots of history in final changes, by the height of the last block that each should cover.
+    pub(super) unchecked_roots: BTreeMap<Height, tidewater_chain::HistoryRoot>,
     /// The proposal that is to begin each epoch, and its rival.
     pub(super) approved: BTreeMap<(EpochNumber, bool), ApprovedProposal>,
     pub(super) passed: BTreeSet<(EpochNumber, Moment)>,

@@ -394,7 +394,11 @@ impl Validator {
         }
         self.note_epochs();
         self.boundary.tick(&mut self.cx, view!(self));
-        self.boundary.seek_peaks(&mut self.cx, view!(self), self.lifecycle.phase() == crate::Phase::Voting);
+        self.boundary.seek_peaks(
+            &mut self.cx,
+            view!(self),
+            self.lifecycle.phase() != crate::Phase::CatchingUp,
+        );
         self.blocks.executor.forget_changes(&self.cx);
         if self.snapshots.take_lack_of_epoch() {
             let active = self.active_epoch();
