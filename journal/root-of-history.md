@@ -32,7 +32,9 @@ Only whether a change *has* a root is a rule of validity, for readers can check 
 | all headers, from the archive's catalogues | Proven by hashes, and needed for paths anyway. But it is 1.25 million catalogues for each year, and one lost volume would stop all changes for good. |
 | **the word of 20% of the present stake, and then the catalogues** | The archive takes a catalogue on the same word. It costs a few round trips. The disk's own peaks replace the peers' once its tree is whole. |
 
-Only a validator that votes asks, so the members that it asks have not retired. Each keeps the hashes of its last 256 blocks, so that all can answer for one height. Snapshots and checkpoints keep their bytes.
+Only a validator that has caught up asks, so the members that it asks have not retired. Each keeps the hashes of its last 256 blocks, so that all can answer for one height. Snapshots and checkpoints keep their bytes.
+
+At first only voters asked. Of 100 seeds with changes, 11 then never reached their last epoch. In the two that were traced, the founder had left, and its successors asked each other in vain. Now newcomers ask during the activation delay. Those who start later still depend on the catalogues, so the simulator walks down those too. The two were not tried apart.
 
 ## The tree on the disk
 
@@ -51,5 +53,5 @@ A path leads to the *first* root that covers its block. So it never changes, and
 ## Not done
 
 - Filling in a year's tree was not timed. It takes a fifth of the archivist's thread at most, and five catalogues at a time from peers.
-- The simulator models the file as the peaks that a restart would find. It does not fill in from catalogues, which only the tests on real processes do.
+- The simulator models the file as the peaks that a restart would find. Its walk down the catalogues uses the real archivist, and not the store's code.
 - A validator does not ask its peers for paths. After a snapshot sync it answers `unavailable` for older blocks until it has walked down to height 1.
