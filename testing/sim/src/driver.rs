@@ -183,6 +183,8 @@ impl World<'_> {
                 let answer = host.disk.answer(query);
                 self.answer(index, Event::Loaded { query, answer });
             }
+            // The sleeper may show it the true chain.
+            Command::Halt(_) if host.is_ghost => self.crash(index)?,
             Command::Halt(halt) => {
                 return Err(Stop::Violation("money", format!("host {index} stops: {halt}")));
             }
