@@ -72,10 +72,8 @@ pub struct Machines {
     pub sync_ms: Option<u64>,
     /// Liars leave gaps in their links' counters for so many milliseconds in every four seconds. Otherwise they hide all loss.
     pub forged_gaps_ms: Option<u64>,
-    /// The cores that a machine's validators share. Without it, every thread has one of its own.
+    /// The cores that a machine's validators share, less what its kernel, disks and archives take. Without it, every thread has one of its own.
     pub cores: Option<f64>,
-    /// How many of those go to what a forecast does not play: the kernel, the disk and the archive.
-    pub other_cores: f64,
     /// With `cores`, all work takes this many times as long as was measured.
     pub cost_factor: f64,
     /// A fleet's `machines.json`, relative to the scenario. With `cores`, each machine has its time stolen as one of those had,
@@ -103,7 +101,6 @@ impl Default for Machines {
             sync_ms: None,
             forged_gaps_ms: None,
             cores: None,
-            other_cores: 0.0,
             cost_factor: 1.0,
             recorded: None,
             burst_ms: BURST_MS,
@@ -118,10 +115,7 @@ impl Machines {
     pub fn check(&self) -> Result<()> {
         ensure!(self.link_mbit > 0 && self.per_machine > 0, "link_mbit and per_machine must be at least 1");
         ensure!(self.recorded.is_none() || self.cores.is_some(), "recorded machines need `cores` too");
-        ensure!(
-            self.other_cores >= 0.0 && self.cores.is_none_or(|cores| cores > self.other_cores),
-            "cores must be more than other_cores, which cannot be negative"
-        );
+        ensure!(self.cores.is_none_or(|cores| cores >= 0.1), "cores must be at least 0.1");
         ensure!((0.01..=100.0).contains(&self.cost_factor), "cost_factor must be from 0.01 to 100");
         Weakness { burst_ms: self.burst_ms, ..Weakness::default() }.check()
     }

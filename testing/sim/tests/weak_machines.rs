@@ -90,7 +90,7 @@ fn mistakes_about_machines_are_named() {
         ("forecast.recorded = 'machines.json'", "{}", "need `cores`"),
         ("forecast = { cores = 8, recorded = 'machines.json' }", "{}", "has sent datagrams"),
         ("forecast = { cores = 8, recorded = 'other.json' }", "", "other.json"),
-        ("forecast = { cores = 1, other_cores = 1 }", "", "more than other_cores"),
+        ("forecast.cores = 0", "", "at least 0.1"),
         ("machine.stolen_percent = 100", "", "from 0 to 90"),
         ("machine.burst_ms = 0", "", "burst_ms"),
     ] {

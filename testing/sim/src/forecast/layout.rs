@@ -36,17 +36,15 @@ pub(super) fn sites(plan: &mut Plan, machines: &Machines) -> Result<Vec<Site>> {
         stolen.shuffle(&mut seed::rng(plan.scenario.seed, "recorded machines", 0));
     }
     let site = |(validators, stolen)| {
-        let Machines { cores, other_cores, cost_factor, burst_ms, .. } = *machines;
+        let Machines { cores, cost_factor, burst_ms, .. } = *machines;
         let burst = burst_ms * MS;
-        let supply =
-            cores.map(|cores| Supply { cores, other_cores, cost_factor, stolen, burst, stops_whole: false });
+        let supply = cores.map(|cores| Supply { cores, cost_factor, stolen, burst, stops_whole: false });
         Site { validators, supply, shares_uplink: true }
     };
     let mut sites = Vec::from_iter(groups.into_iter().zip(stolen).map(site));
     for (Weakness { cores, stolen_percent, burst_ms, .. }, validators) in plan.weak_machines() {
         let supply = Supply {
             cores: cores.map_or(f64::INFINITY, |cores| cores.get() as f64),
-            other_cores: 0.0,
             cost_factor: machines.cost_factor,
             stolen: vec![stolen_percent / 100.0],
             burst: burst_ms * MS,

@@ -15,14 +15,13 @@ const HORIZON: usize = 512;
 /// What a thread that gives way gets of a core that another wants, as in the node.
 const NICE_WEIGHT: f64 = 0.1;
 
-/// However much is stolen, so much is left to the validators.
-const LEAST_CORES: f64 = 0.25;
+/// A job that gives way keeps the share that it began with, and outlasts the others' bursts. So that goes by their mean over so many steps.
+const STEPS_OF_A_JOB: f64 = 16.0;
 
 /// What a machine has, from when the load begins.
 #[derive(Clone)]
 pub(super) struct Supply {
     pub(super) cores: f64,
-    pub(super) other_cores: f64,
     pub(super) cost_factor: f64,
     /// The share of its time that a thread loses in each second, round and round.
     pub(super) stolen: Vec<f64>,
@@ -49,6 +48,8 @@ pub(super) struct Processors {
     stolen: f64,
     /// How many times as long work takes in this step: ordinary work, and that which gives way.
     stretch: [f64; 2],
+    /// How many ordinary threads have lately wanted a core.
+    usual_lately: f64,
     /// For how long threads of each kind want a core in each coming step, round and round.
     booked: Vec<[Nanos; 2]>,
 }
@@ -56,7 +57,16 @@ pub(super) struct Processors {
 impl Processors {
     pub(super) fn new(supply: Option<Supply>, step: Nanos) -> Self {
         let booked = vec![[0; 2]; if supply.is_some() { HORIZON } else { 0 }];
-        Self { supply, load_began: None, step, now: 0, stolen: 0.0, stretch: [1.0; 2], booked }
+        Self {
+            supply,
+            load_began: None,
+            step,
+            now: 0,
+            stolen: 0.0,
+            stretch: [1.0; 2],
+            usual_lately: 0.0,
+            booked,
+        }
     }
 
     /// Whether threads can hold each other up.
@@ -76,10 +86,13 @@ impl Processors {
         let second = (((now - began) / SECOND) as usize).checked_rem(supply.stolen.len());
         self.stolen = second.map_or(0.0, |second| supply.stolen[second]);
         let left = if supply.stops_whole { 1.0 } else { 1.0 - self.stolen };
-        let cores = (supply.cores * left - supply.other_cores).max(LEAST_CORES);
+        let cores = supply.cores * left;
         // No thread can use more than one core, so those that give way get what the others leave.
         let weighed = (usual + NICE_WEIGHT * nice) / cores;
-        let nice_stretch = if weighed < 1.0 { nice / (cores - usual) } else { weighed / NICE_WEIGHT };
+        self.usual_lately += (usual - self.usual_lately) / STEPS_OF_A_JOB;
+        let lately = (self.usual_lately + NICE_WEIGHT * nice) / cores;
+        let nice_stretch =
+            if lately < 1.0 { nice / (cores - self.usual_lately) } else { lately / NICE_WEIGHT };
         self.stretch = [weighed, nice_stretch].map(|it| it.max(1.0) * supply.cost_factor);
     }
 
@@ -141,14 +154,8 @@ mod tests {
     /// The cores' worth of work that each of some threads gets done, if it always has more. Each says whether it gives way.
     fn shares(cores: f64, stolen: f64, threads: &[bool]) -> Vec<f64> {
         let (step, cost, end) = (5 * MS, MS / 10, 100 * SECOND);
-        let supply = Supply {
-            cores,
-            other_cores: 0.0,
-            cost_factor: 1.0,
-            stolen: vec![stolen],
-            burst: 20 * MS,
-            stops_whole: false,
-        };
+        let supply =
+            Supply { cores, cost_factor: 1.0, stolen: vec![stolen], burst: 20 * MS, stops_whole: false };
         let (mut processors, mut states) = (Processors::new(Some(supply), step), vec![(0, 0); threads.len()]);
         processors.begin_load(0);
         for now in (0..end).step_by(step as usize) {
