@@ -126,15 +126,17 @@ impl Payout {
             true => Journal::open(&self.journal, plan, &rows),
             false => Journal::read(&self.journal, plan, rows.len()),
         }?;
+        let is_left = |(row, state): (&Row, _)| row.reference.is_some() && !is_paid(state);
+        let resumes_references = is_resumed && rows.iter().zip(journal.states()).any(is_left);
         let searched = match self.restored {
             _ if !names_payout => plan.begun,
             // Earlier runs may have looked only for the payout's own transfers.
             Some(Restored::Yes) if !plan.began_without_id() => plan.searched(client.chain()),
+            None if resumes_references => journal.searched_for_equals(client.chain()),
             _ => journal.searched(client.chain()),
         };
-        let is_left = |(row, state): (&Row, _)| row.reference.is_some() && !is_paid(state);
         let run = Run {
-            resumes_references: is_resumed && rows.iter().zip(journal.states()).any(is_left),
+            resumes_references,
             bar: progress("Paying", rows.len() as u64),
             searched: searched.into(),
             journal: journal.into(),

@@ -47,7 +47,7 @@ impl Run {
     /// Fails if `block` has a payment that may have been meant for one of those `rows`.
     pub(super) fn refuse_lookalikes(&self, block: &ProvenBlock, rows: &Unreferenced) -> Result<()> {
         let (height, journal) = (block.proof().header.height, self.journal.borrow());
-        for transfer in block.block().body().transfers().iter().filter(|_| height > journal.begun()) {
+        for transfer in block.block().body().transfers().iter().filter(|_| height > self.plan.begun) {
             let paid = &transfer.payment;
             if paid.sender == self.plan.order.sender
                 && !rows.known.contains(&(paid.receiver, paid.amount, paid.reference))

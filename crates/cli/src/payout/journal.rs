@@ -71,7 +71,8 @@ pub(super) struct Journal {
     plan: Plan,
     /// By row.
     states: Vec<State>,
-    /// Up to here, a user of release 0.2.0 has said that equal payments are other payouts'.
+    /// Up to here, no payment that was made in another way stands for a row: whole blocks show none, or a user of release 0.2.0
+    /// has said that they are other payouts'.
     disowned: Height,
     /// How far a search has come.
     searched: Height,
@@ -221,6 +222,15 @@ impl Journal {
         (chain.first_height_for(latest) - 1).max(self.plan.searched(chain)).max(recorded)
     }
 
+    /// The same for payments that were made in another way too, which not every run looks for.
+    pub(super) fn searched_for_equals(&self, chain: &Chain) -> Height {
+        if self.plan.began_without_id() {
+            self.searched(chain)
+        } else {
+            self.plan.searched(chain).max(self.disowned)
+        }
+    }
+
     /// Notes that these rows are about to be signed.
     pub(super) fn sign(&mut self, places: &[usize], expires: Height) -> Result<()> {
         let is_free = |&place: &usize| matches!(self.states[place], State::Unsigned | State::Expired(_));
@@ -232,6 +242,14 @@ impl Journal {
     pub(super) fn save_search(&mut self, height: Height) -> Result<()> {
         self.searched = self.searched.max(height);
         self.record(Vec::new(), &[])
+    }
+
+    /// The same for a search that would have found a payment which was made in another way.
+    pub(super) fn save_search_for_equals(&mut self, height: Height) -> Result<()> {
+        if !self.plan.began_without_id() {
+            self.disowned = self.disowned.max(height);
+        }
+        self.save_search(height)
     }
 
     /// Notes proven outcomes, and saves the receipts.

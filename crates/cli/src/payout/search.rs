@@ -76,9 +76,13 @@ impl Run {
 
     /// Lets the next run go on from where this one has come.
     pub(super) fn save_search(&self) -> Result<()> {
-        let mut journal = self.journal.borrow_mut();
-        let is_further = self.searched.get() > journal.searched(self.client.chain());
-        if is_further { journal.save_search(self.searched.get()) } else { Ok(()) }
+        let (mut journal, chain, height) =
+            (self.journal.borrow_mut(), self.client.chain(), self.searched.get());
+        match self.heeds_equal_payments() {
+            true if height > journal.searched_for_equals(chain) => journal.save_search_for_equals(height),
+            false if height > journal.searched(chain) => journal.save_search(height),
+            _ => Ok(()),
+        }
     }
 
     /// Settles the `wanted` rows for which `block` has this payout's own transfer, or one that may stand for it.

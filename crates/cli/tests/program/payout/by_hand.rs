@@ -2,7 +2,7 @@
 
 use tidewater_chain::testing::account_key;
 
-use super::{AMOUNT, Rent};
+use super::{AMOUNT, Rent, problem, proxy};
 
 impl Rent {
     fn pay_by_hand(&self, reference: &str) {
@@ -45,6 +45,32 @@ fn a_payment_by_hand_is_counted_though_an_earlier_run_has_searched_past_it() {
     rent.pay("j", 3, "holds 0");
     rent.pay("j --restored yes", 0, "did not sign");
     assert_eq!((&*rent.outcome(), rent.paid()), ("paid", 1));
+}
+
+#[test]
+fn a_resumed_payout_stops_at_a_payment_by_hand_that_an_earlier_run_has_searched_past() {
+    let rent = Rent::with_reference();
+    rent.command("j", &rent.api);
+    rent.pay_by_hand("rent");
+    rent.leave(0);
+    rent.pay("j", 3, "holds 0");
+    rent.pay("j", 3, "paid in another way");
+    assert_eq!((&*rent.outcome(), rent.paid()), ("undecided", 1));
+}
+
+#[test]
+fn a_search_for_payments_by_hand_goes_on_from_where_the_last_has_come() {
+    let rent = Rent::with_reference();
+    rent.command("j", &rent.api);
+    rent.leave(0);
+    let early = rent.height();
+    (0..2).for_each(|_| rent.pay("j", 3, "holds 0"));
+    let forgetful = proxy(&rent.api, move |request| {
+        let from = request.split_once("from=").filter(|_| request.contains("transfers=true"))?.1;
+        problem(404, "not_found")
+            .filter(|_| from.split(['&', ' ']).next().unwrap().parse::<u64>().unwrap() <= early + 1)
+    });
+    rent.pay_at(&forgetful, "j", 3, "holds 0");
 }
 
 #[test]
