@@ -19,7 +19,7 @@ import { checkBlock, checkProof, outline } from "./verify.js";
 /** The expiry of up to so many transfers is proven one by one, from pages. For more, whole blocks are read once. */
 const MOST_AUDITS = 16;
 
-/** A verified receipt, or what `submit` would have thrown. Only an `Expired` or a `Duplicate` makes it safe to sign the payment again. */
+/** A verified receipt, or what `submit` would have thrown. Only an `Expired` always makes it safe to sign the payment again. */
 export type Outcome = { transfer: Transfer } & (
   { receipt: Receipt; error?: never } | { receipt?: never; error: Error }
 );

@@ -39,6 +39,12 @@ impl Attempts {
         self.refuse_paid().map(|()| is_pending)
     }
 
+    /// Whether the transfer that waits has the payment of `taken` and another signature, so that it never takes effect.
+    pub(crate) fn is_displaced_by(&self, taken: &Transfer) -> bool {
+        let pending = files::read_json::<Transfer>(&self.pending, "a signed transfer");
+        pending.is_ok_and(|it| it.payment == taken.payment && it != *taken)
+    }
+
     /// Makes `transfer` the one that waits, unless another does. Only if it says so may the transfer be sent.
     pub(crate) fn claim(&self, transfer: &Transfer) -> Result<bool> {
         if !self.is_one_pending()? {

@@ -5,8 +5,11 @@ use std::path::PathBuf;
 use anyhow::{Context, Result, ensure};
 use serde_json::json;
 use tidewater_chain::{Address, TransferId};
+use tidewater_client::Error;
 
+use crate::attempt::Attempts;
 use crate::connection::Connection;
+use crate::failure::Failure;
 use crate::files;
 use crate::money::shown;
 use crate::output::{Output, spinner};
@@ -92,8 +95,15 @@ impl FetchReceipt {
         let receipt = client.receipt(&self.id, self.expires).await?.context(
             "no validator that was asked has this transfer in a final block; check the id, or ask again later",
         )?;
-        let path = self.receipt.unwrap_or_else(|| default_receipt_path(&self.id));
-        files::create_json(&path, &receipt)?;
-        show_receipt(out, client.chain(), &receipt, &path, None)
+        let attempts = Attempts::at(self.receipt.unwrap_or_else(|| default_receipt_path(&self.id)));
+        if attempts.is_displaced_by(&receipt.transfer) {
+            let advice = format!(
+                "this is not the receipt of {}, which `submit` will clear away",
+                attempts.pending.display()
+            );
+            return Err(Failure::Duplicate(Error::Duplicate(receipt.into()))).context(advice);
+        }
+        files::create_json(&attempts.receipt, &receipt)?;
+        show_receipt(out, client.chain(), &receipt, &attempts.receipt, None)
     }
 }

@@ -1,15 +1,18 @@
 //! Equal payments that are signed at one height are two payments, or one of them fails and says why.
 
 use std::convert::Infallible;
-use std::sync::Arc;
+use std::sync::atomic::AtomicBool;
+use std::sync::atomic::Ordering::SeqCst;
+use std::sync::{Arc, OnceLock, mpsc};
 
+use rustix::process::Signal;
 use serde_json::Value;
 use tidewater_chain::testing::account_key;
 use tidewater_chain::{AccountKey, Address, Domain, Payment, Reference, Signature, Transfer};
 use tidewater_client::{AccountSigner, Client, Error};
 
 use crate::chain::Chain;
-use crate::common::eventually;
+use crate::common::{eventually, signal};
 use crate::payout::{balance, get, proxy};
 
 const TAG: Reference = Reference([7; 16]);
@@ -117,6 +120,50 @@ async fn a_saved_transfer_is_not_given_the_receipt_of_an_equal_payment() {
     assert!(!folder.path("second.json").exists() && !folder.path("second.pending.json").exists());
     assert!(submit(receipt.transfer, "first.json").status.success());
     assert_eq!(exchange.paid(), 1);
+}
+
+#[tokio::test]
+async fn a_lookup_does_not_finish_a_pending_transfer_with_the_receipt_of_an_equal_payment() {
+    let exchange = Exchange::new();
+    let (client, key, folder) = (exchange.client(), exchange.key(), &exchange.chain.folder);
+    let paid = client.sign(&key, exchange.customer, 250, TAG).await.unwrap();
+    client.submit(&paid).await.unwrap();
+    let look_up = |pending: Transfer| {
+        folder.write("a.pending.json", serde_json::json!(pending));
+        let id = pending.id(&folder.chain_id());
+        folder.run(&format!("receipt {id} --receipt a.json --json --api {}", exchange.api))
+    };
+    let refused = look_up(client.sign_prepared(&key, paid.payment));
+    assert_eq!((refused.status.code(), folder.path("a.json").exists()), (Some(3), false));
+    assert_eq!(serde_json::from_slice::<Value>(&refused.stderr).unwrap()["code"], "duplicate");
+    assert!(look_up(paid).status.success());
+}
+
+#[test]
+fn a_run_that_is_stopped_after_a_duplicate_does_not_pay() {
+    let exchange = Exchange::new();
+    assert_eq!(exchange.withdraw(["--receipt a.json"]), [0]);
+    let (Exchange { chain, customer, .. }, (ask, asked)) = (&exchange, mpsc::channel());
+    let (has_sent, go_on) = (AtomicBool::new(false), Arc::new(OnceLock::new()));
+    let is_stopped = go_on.clone();
+    // It holds up the height for the second signature.
+    let slow = proxy(&exchange.standing, move |request| {
+        if has_sent.fetch_or(request.starts_with("POST"), SeqCst) && request.contains("/v1/status") {
+            let _ = ask.send(());
+            is_stopped.wait();
+        }
+        None
+    });
+    let order =
+        format!("transfer --key shop.key --to {customer} --amount 250 --reference 7 --receipt b.json");
+    let mut run = chain.folder.spawn(&format!("{order} --api {slow}"), "b.log");
+    eventually("it signs again", || chain.folder.read("b.log").contains("signed again"));
+    asked.recv().unwrap();
+    signal(run.0.id().into(), Signal::TERM);
+    go_on.set(()).unwrap();
+    let status = run.0.wait().unwrap().code();
+    assert!(matches!(status, Some(1 | 3)), "{status:?}: {}", chain.folder.read("b.log"));
+    assert!(status == Some(3) || exchange.paid() == 1);
 }
 
 #[tokio::test]
