@@ -1,5 +1,6 @@
 //! Changes of committee among real processes, made with the commands that operators use.
 
+mod barriers;
 mod changes;
 mod faults;
 mod history;

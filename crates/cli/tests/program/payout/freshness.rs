@@ -2,9 +2,13 @@
 
 use std::process::Command;
 
-use tidewater_chain::Transfer;
+use tidewater_chain::{SignedBarrier, Transfer, ValidatorKeys};
+use tidewater_node::ValidatorKey;
 
-use super::{AMOUNT, Rent, balance, get, problem, proxy};
+use super::{AMOUNT, Rent, balance, get, height_at, problem, proxy};
+
+/// No copy signs again until so many blocks after a period's end.
+const MARGIN: u64 = 8;
 
 /// Makes the wall clock of a process stand at `STOPPED_MS`.
 const STOPPED_CLOCK: &str = r#"
@@ -34,6 +38,25 @@ impl Rent {
         (output.status.code(), String::from_utf8(output.stderr).unwrap())
     }
 
+    fn date_of(&self, height: u64) -> u64 {
+        let block: serde_json::Value =
+            serde_json::from_str(&get(&self.api, &format!("/v1/blocks/{height}"))).unwrap();
+        let date = |name: &str| block["proof"]["header"]["time"][name].as_u64().unwrap();
+        date("unix_ms").min(date("leader_ms"))
+    }
+
+    /// Has a proxy sign each challenge with the validator's own key, for the height that `claim` makes of the true one.
+    pub(super) fn signing(&self, before: &str, claim: impl Fn(u64) -> u64 + Send + Sync + 'static) -> String {
+        let (folder, api) = (&self.chain.folder, self.api.clone());
+        let seed = ValidatorKey::read(&folder.path("v0/validator.key")).unwrap().seed;
+        let (keys, chain_id) = (ValidatorKeys::from_seed(&seed), folder.chain_id());
+        proxy(before, move |request| {
+            let challenge = request.split_once("/v1/barrier/")?.1[..64].parse().unwrap();
+            let barrier = SignedBarrier::new(&chain_id, &keys, &challenge, claim(height_at(&api)));
+            Some((200, serde_json::json!(barrier).to_string()))
+        })
+    }
+
     /// A proxy that signs no barrier, as a follower.
     fn unsigned(&self, before: &str) -> String {
         proxy(before, |request| problem(404, "not_found").filter(|_| request.contains("/v1/barrier/")))
@@ -51,14 +74,11 @@ fn replay_to_a_clock_that_has_gone_back(left: u64) {
     rent.shell("rm -r j/receipts");
     rent.keep_only_step_0();
 
-    let block: serde_json::Value =
-        serde_json::from_str(&get(&rent.api, &format!("/v1/blocks/{end}"))).unwrap();
-    let dates = ["unix_ms", "leader_ms"].map(|it| block["proof"]["header"]["time"][it].as_u64().unwrap());
     // It lets no new transfer through.
     let liar = proxy(&rent.false_height_proxy(move |_| end), |request| {
         problem(422, "expired").filter(|_| request.starts_with("POST"))
     });
-    let (status, said) = rent.pay_with_clock(&liar, dates[0].min(dates[1]));
+    let (status, said) = rent.pay_with_clock(&liar, rent.date_of(end));
     let ended = (status, rent.outcome());
     assert!(said.contains(&format!("holds {left}")), "the run should have believed the old height: {said}");
     assert!(matches!((ended.0, &*ended.1), (Some(0), "paid") | (Some(3), "undecided")), "{ended:?}: {said}");
@@ -89,6 +109,20 @@ fn where_no_barrier_is_signed_a_line_ends_unpaid_once_the_sender_can_pay_itself(
     rent.pay_at(&follower, "j", 3, "a fifth of the stake");
     assert_eq!(rent.outcome(), "undecided");
     rent.pay("j", 3, "0 undecided and 1 unpaid");
+}
+
+/// Its clock agrees with the period's last block, so only the signed height shows that a copy may have signed again.
+#[test]
+fn a_barrier_just_past_the_margin_has_no_line_called_unpaid() {
+    let rent = Rent::with(64, "");
+    let end = serde_json::from_str::<Transfer>(&rent.sign()).unwrap().payment.expires;
+    rent.keep_only_step_0();
+    rent.leave(0);
+    rent.outlast_transfers();
+    let node = rent.signing(&rent.false_height_proxy(move |_| end), move |_| end + MARGIN);
+    let (status, said) = rent.pay_with_clock(&node, rent.date_of(end));
+    assert_eq!((status, &*rent.outcome()), (Some(3), "undecided"), "{said}");
+    assert!(said.contains("check the clock"), "it should have gone on to the next period: {said}");
 }
 
 /// A fifth of a retired committee can sign a barrier, but cannot date a block.

@@ -582,8 +582,8 @@ fn a_node_that_plays_an_old_period_again_has_no_paid_line_called_unpaid() {
     rent.pay("j", 0, "");
     rent.shell("rm -r j/receipts");
     rent.keep_only_step_0();
-    // It has a true proof of everything that it says, but for the barrier.
-    let liar = rent.false_height_proxy(move |_| end);
+    // It has a true proof of everything that it says, but for the barrier, which it can sign. So only the date gives it away.
+    let liar = rent.signing(&rent.false_height_proxy(move |_| end), move |_| end);
     let mut run = spawn_at_home(&rent.chain.folder, &rent.command("j", &liar));
     let ended = (run.0.wait().unwrap().code(), rent.outcome());
     assert!(matches!((ended.0, &*ended.1), (Some(0), "paid") | (Some(3), "undecided")), "{ended:?}");
@@ -602,6 +602,16 @@ fn a_node_that_lags_by_just_over_the_margin_has_no_line_called_unpaid() {
     let liar = rent.false_height_proxy(move |height| {
         eventually("the margin passes", || height < end || height_at(&api) > end + 9);
         height.min(end)
+    });
+    // It can sign the barrier, so only the date gives it away. The run's first challenge comes just before its wait for that block.
+    let (api, is_waiting) = (rent.api.clone(), AtomicBool::new(false));
+    let liar = proxy(&rent.signing(&liar, move |height| height.min(end)), move |request| {
+        if is_waiting.fetch_or(request.contains("/v1/barrier/"), Ordering::SeqCst)
+            && request.contains("transfers=true")
+        {
+            eventually("the margin passes", || height_at(&api) > end + 9);
+        }
+        None
     });
     rent.pay_at(&liar, "j", 3, "holds 0");
     assert!(rent.outcome() != "unpaid" || rent.height() >= end + rent.window);
