@@ -230,6 +230,7 @@ A page called *attacked* tells of an attempt to break a design, and is listed af
 - [A payout's identity](payout-identity.md): why `pay` takes an id, how it marks its signatures, and what that costs
 - [Equal payments](equal-payments.md): a mark in every signature, and why an outside signer has none
 - [A proof of freshness](proof-of-freshness.md): signed barriers, or a transfer to oneself, before `pay` says `unpaid`
+- [Equal payments and freshness, attacked](payments-attacked.md): four finds, and what held
 - [The Python client](python.md): a binding, in a crate that is empty by default
 - [Watching many addresses, and finding one payment](watching.md): sets named by their hash, and dates that leap back
 - [Checking a receipt among 1,200](checking-receipts.md): what is remembered, JavaScript's square roots, and a till that is short of processor
@@ -631,3 +632,7 @@ The first 47 are numbered by their harm, worst first. Those that are still open 
 - [470. An id with an inflated height disowned its own receipts](bugs/bug-470-inflated-payout-id.md)
 - [480. A clock that was set by hand after a boot was doubted for two minutes](bugs/bug-480-clock-set-by-hand.md)
 - [481. The judge took kept blocks for dropped, and a dry run for a payout](bugs/bug-481-two-false-verdicts.md)
+- [510. A resumed payout missed a payment by hand that an earlier run had read past](bugs/bug-510-searched-past-a-payment-by-hand.md)
+- [511. `receipt` finished a transfer with an equal payment's receipt](bugs/bug-511-lookup-took-an-equal-payment.md)
+- [512. `transfer` ignored a signal after a duplicate, and paid](bugs/bug-512-signal-lost-after-a-duplicate.md)
+- [513. A key that had left could attest a height](bugs/bug-513-retired-key-attested-a-height.md)

@@ -28,6 +28,6 @@ Three pieces, each written once:
 
 ## What is left
 
-Two processes that give one order to one deterministic signer get the same 160 bytes. No answer of the chain can then differ between them, and we cannot alter a signature without the key. It takes a reference that the caller has chosen and shared, for Python's default is random. Refusing every chosen reference would end invoices from a hardware module. So it is a known issue, with an expected failure.
+Two processes that give one order to one deterministic signer get the same 160 bytes. No answer of the chain can then differ between them, and we cannot alter a signature without the key. It takes a reference that the caller has chosen and shared, for Python's default is random. Refusing every chosen reference would end invoices from a hardware module. So it is a known issue, with an expected failure. A second reader found no cure either: that a receipt is older than the order would show it, but both orders are older than the block.
 
 A saved transfer of a killed `transfer` that turns out to be a duplicate gets status 3 from `submit`, which removes the pending file. The next `transfer` under that name pays.

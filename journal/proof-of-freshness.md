@@ -17,4 +17,8 @@ The run tries the barriers once before it waits, so that the margin after the pe
 
 **The date is still checked.** Without it, a fifth of a retired committee's keys could answer for an old epoch, where a false date takes 60%. So a wrong clock still leaves lines `undecided`. To waive the date for a receipt, or for 60% of the stake, would be sound, and is one more rule for a rare case.
 
+**No cheap way for one node to gather the signatures.** The answers of a read barrier are authenticated by the link, and votes name no challenge, so nothing that a node already has convinces a third party.
+A sound way is to batch: a round's nonce is the Merkle root of the waiting challenges, and each peer signs that with its height. Rounds are paced, so strangers could cause at most one signature for each asking validator in 1.2 s, about 1,000 a second among 1,200. The answer would be 240 signatures, about 24 kB.
+That is a new link message and a new proof, for a sender whom one fee and the least balance would serve as well. Not built, so on a large chain an empty sender ends `undecided`.
+
 **Cost.** Where the barriers fall short, a run that ends with unpaid lines spends up to three fees, and says so first. Liars can make it spend those. With an empty sender, or the issuer, such a run ends `undecided` where it said `unpaid`, and so it does at nodes of 0.3.0.

@@ -17,6 +17,6 @@
 | `--claim-unmarked`, unless 0.2.0 began the payout | ignored | refused |
 | `--dry-run`, `--timeout`, `--json`, and those of the connection | heeded | the same |
 
-**Test.** Those of `payout/by_hand.rs` fail with the program of 0.3.0.
+**Test.** The five of `payout/by_hand.rs` that came with this fix fail with the program of 0.3.0. A second reader ran them all. [One way was left.](bug-510-searched-past-a-payment-by-hand.md)
 
 **Cost.** Such a resumed run needs whole blocks where proofs would do, and asks about another payout's equal line. With no journal and no option, a payment by hand is still not looked for: that run cannot be told from a first one, which must not search before it signs.

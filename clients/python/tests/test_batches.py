@@ -23,6 +23,10 @@ class Node(BaseHTTPRequestHandler):
         refusal = b'{"type":"rejected","line":%d,"code":"insufficient_funds"}\n'
         self.wfile.write(b"".join(refusal % (place + 1) for place in range(len(lines))))
 
+    def do_GET(self):
+        """A refusal is confirmed after a read barrier. The default answer, 501, would be waited out for two minutes."""
+        self.send_error(404)
+
     def log_message(self, *_):
         pass
 

@@ -1,0 +1,14 @@
+# A key that had left could attest a height
+
+**Who found it.** A model that tested equal payments and payouts, and wrote none of that code. No release had it.
+
+**How it showed.** A founder with a third of the stake was removed. Its key then signed a challenge with height 1, and a client that had verified block 87 believed that no block was above 1.
+So a fifth of any past committee passed [the proof of freshness](../proof-of-freshness.md) in every later epoch, and `unpaid` rested on the clock alone again.
+
+**Cause.** A barrier is weighed by the committee at its own height, which the signer chooses, and `pay` asks only that the height be low enough.
+
+**Fix.** A barrier below a block that the client had verified before the challenge is ignored. No true one is so low.
+
+**Test.** `a_key_that_has_left_attests_no_height_of_its_old_epoch` fails without that.
+
+**What is left.** Nodes that replay an old epoch, with a fifth of that epoch's keys, to a clock that has gone back to that very moment.
