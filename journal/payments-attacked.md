@@ -15,6 +15,8 @@ It found bugs [510](bugs/bug-510-searched-past-a-payment-by-hand.md), [511](bugs
 | A pending file and a killed payout of 0.3.0, finished by the new program; `sign` of both | Paid once; the same bytes |
 | 400 connections that ask a validator for signed barriers | About 120 µs of its time each, against 75 for a plain barrier. No slot was lost |
 | A signed barrier with half the stake stopped | Refused |
+| Twelve unfunded payouts whose periods end around a boundary at which half the stake leaves | `unpaid` on both sides, and `undecided` where only leavers were named. None of 10,152 answers had a height below a final block |
+| Eight payouts of 12,001 lines, each killed five times beside a killed validator, half restored from a copy, half with a line paid by hand | Each line paid once |
 | A node that passes on the sender's transfers to itself, and hides their receipts | Three fees, each announced, and the line `undecided` |
 
 ## The tests
