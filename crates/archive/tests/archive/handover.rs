@@ -94,6 +94,17 @@ fn nobody_is_released_until_four_fifths_are_whole_whatever_under_a_fifth_says() 
 }
 
 #[test]
+fn a_change_of_no_key_or_stake_shows_no_hand_over_and_hides_none() {
+    let mut world = World::archived(&[1; 4], &BLOCKS);
+    (2..4).for_each(|id| world.stop(id));
+    for (changes, shown) in [(Vec::new(), false), (admit(4..5), true)] {
+        world.change(changes);
+        world.run_for(30.0);
+        assert_eq!(world.stock(0).handed_on().is_some(), shown);
+    }
+}
+
+#[test]
 fn a_leaver_that_slept_through_its_release_learns_of_it_though_fewer_are_whole_by_now() {
     let mut world = turnover();
     world.stop(1);
