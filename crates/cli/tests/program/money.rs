@@ -57,3 +57,22 @@ fn a_transfer_of_everything_empties_the_fee_account() {
     folder.ok(&format!("transfer --key till.key --to {shop} --all {api}"));
     assert_eq!(folder.json(&format!("balance {till} {api}"))["balance"], "0", "it is not empty");
 }
+
+#[test]
+fn verify_says_that_it_cannot_tell_the_fee_without_the_receipts_epoch() {
+    let mut chain = crate::chain::Chain::prepare_with(&[1], 1, "--replay-window 8");
+    chain.launch();
+    let (folder, api) = (&chain.folder, format!("--api 127.0.0.1:{}", chain.port(0)));
+    let (shop, till) = (folder.ok("address shop.key"), folder.account("till"));
+    folder.write("p.json", folder.ok(&format!("propose --fee 2 --max-fee 2 --fee-account {till} {api}")));
+    folder.ok(&format!("approve p.json --key v0/validator.key --out 0.approval --yes {api}"));
+    let boundary = folder.json(&format!("enact p.json 0.approval {api}"))["boundary_height"].as_u64();
+    crate::common::eventually("the fee is in force", || chain.height(0) > boundary);
+    folder.ok(&format!("transfer --key shop.key --to {shop} --amount 5 --receipt paid.json {api}"));
+
+    let said = folder.ok("verify paid.json");
+    assert!(said.contains("fee        unknown") && said.contains("tidewater epochs"), "{said}");
+    folder.ok(&format!("epochs {api}"));
+    let said = folder.ok("verify paid.json");
+    assert!(said.contains("fee        2\n") && !said.contains("unknown"), "{said}");
+}
