@@ -111,6 +111,17 @@ fn a_run_feels_its_wires_survives_a_kill_and_fails_an_impossible_expectation() {
     assert!(scratch(&dir.path().join("out")).is_none());
 }
 
+/// Each round is the first run of the same key.
+#[test]
+fn solo_measures_a_program_more_than_once() {
+    let dir = folder("validators = 40\naccounts = 100\nrate = 10\nseconds = 2");
+    let mut solo = Lab::command(dir.path(), "solo --scenario scenario.toml --scratch out --rounds 2");
+    let output = solo.output().unwrap();
+    let [said, errors] = [output.stdout, output.stderr].map(|it| String::from_utf8(it).unwrap());
+    // On a busy machine it rightly stops at a round whose figures are void.
+    assert!(said.matches("voted for").count() == 2 || errors.contains("did not keep up"), "{said}{errors}");
+}
+
 /// The one that ends without version 3 could not have spoken to anyone at the start, and the run checks every link at its end.
 #[test]
 fn validators_cross_a_version_and_move_one_by_one_under_load() {

@@ -126,6 +126,11 @@ struct Subject {
 
 impl Subject {
     fn start(program: &Path, config: &Path, data: PathBuf) -> Result<Self> {
+        // Each run is the key's first, so what the last one noted beside the key and the data must go.
+        for folder in [config, &data].into_iter().filter_map(Path::parent) {
+            let is_note = |it: &&PathBuf| it.to_string_lossy().contains("/.tidewater-voted-");
+            files::list(folder, "")?.iter().filter(is_note).try_for_each(|it| files::remove(it))?;
+        }
         let log = config.with_extension("log");
         let command = |verb: &str| {
             let (mut command, output) = (Command::new(program), files::append(&log)?);
