@@ -9,7 +9,6 @@ import contextlib
 import json
 import os
 import random
-import shutil
 import socket
 import subprocess
 import sys
@@ -73,13 +72,7 @@ def devnet():
             if '"apis"' not in line:
                 sys.exit(f"error: the devnet did not start: {line}")
             started = json.loads(line)
-            try:
-                yield {**started, "dir": folder}
-            finally:
-                # Its anchors would stay until a reboot, and a validator that still ran would make them again.
-                process.terminate()
-                process.wait()
-                shutil.rmtree(f"/dev/shm/tidewater-devnet-{started['chain_id']}", ignore_errors=True)
+            yield {**started, "dir": folder}
 
 
 if __name__ == "__main__":

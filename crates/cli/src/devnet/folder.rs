@@ -24,6 +24,18 @@ const DRAFT_FILE: &str = "genesis.draft.json";
 /// It is there while a chain is being made, and shows that the keys beside it are the devnet's own, and unused.
 const UNFINISHED_FILE: &str = "unfinished-devnet";
 
+pub(super) fn anchors_of(chain: &Chain) -> PathBuf {
+    format!("/dev/shm/tidewater-devnet-{}", chain.id()).into()
+}
+
+/// They would stay in memory until a reboot. A validator that was started by hand may still run, and then all stay.
+pub(super) fn remove_anchors(anchors: &Path) {
+    let files = fs::read_dir(anchors).into_iter().flatten().flatten().flat_map(|it| File::open(it.path()));
+    if files.map(Locked::try_new).all(|lock| lock.is_ok()) {
+        let _ = fs::remove_dir_all(anchors);
+    }
+}
+
 /// A devnet's folder, locked against other devnets.
 pub(super) struct Folder {
     pub(super) path: PathBuf,
@@ -113,7 +125,7 @@ impl Folder {
 
     /// Gives the validators a folder of anchors that takes no root.
     fn make_keys_local(&self, chain: &Chain) -> Result<()> {
-        let anchors = PathBuf::from(format!("/dev/shm/tidewater-devnet-{}", chain.id()));
+        let anchors = anchors_of(chain);
         chain.genesis_committee().ids().try_for_each(|validator| {
             ValidatorKey::make_local(&self.home(validator).join(Config::default().key), anchors.clone())
         })

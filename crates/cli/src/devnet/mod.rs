@@ -20,7 +20,7 @@ use tidewater_client::{Client, Endpoint};
 use tidewater_node::{Config, Confirmation};
 
 use self::children::{Children, obituary};
-use self::folder::Folder;
+use self::folder::{Folder, anchors_of, remove_anchors};
 use crate::console;
 use crate::output::{Output, note, program, quote, spinner};
 use crate::signals::interruption;
@@ -74,11 +74,13 @@ impl Devnet {
         let members = members(&folder, &chain, count)?;
         let mut children = Children::start(&folder, count, &members, follower, self.retain_blocks)?;
         confirm_disks(&folder, count)?;
+        let anchors = anchors_of(&chain);
         let outcome = tokio::select! {
             () = interrupted => Ok(()),
             failure = serve(out, &folder, chain, &members, follower, &mut children) => failure,
         };
         children.stop().await;
+        remove_anchors(&anchors);
         outcome
     }
 }
@@ -139,7 +141,7 @@ fn confirm_disks(folder: &Folder, count: u16) -> Result<()> {
                 thread::sleep(CONFIRM_INTERVAL);
                 if matches!(tidewater_node::confirm(&data_dir), Ok(Confirmation::Taken)) {
                     note(&format!(
-                        "Validator {validator} has no anchor, as after a reboot, so its disk has been confirmed."
+                        "Validator {validator} has no anchor, as after a stop or a reboot, so its disk has been confirmed."
                     ));
                 }
             }

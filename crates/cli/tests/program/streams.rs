@@ -23,6 +23,8 @@ fn outlive(sink: OwnedFd) {
     let serves_and_stops = |mut processes: Vec<Process>| {
         eventually("health", || {
             assert!(processes.iter_mut().all(|it| it.0.try_wait().unwrap().is_none()), "one has died");
+            // A devnet takes its anchors with it.
+            folder.run("confirm --config validator-0/validator.toml");
             folder.path("first-receipt.json").exists()
                 && folder.run(&format!("status --api 127.0.0.1:{}", port + 1)).status.success()
         });

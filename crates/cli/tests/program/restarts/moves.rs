@@ -144,7 +144,7 @@ fn a_folder_from_another_machine_is_confirmed_only_once_that_is_said_to_have_bee
 fn a_devnet_goes_on_under_another_host_name() {
     let (folder, port) = (Folder::new(), free_ports(4));
     assert!(folder.devnet(1, port).0.stop(Signal::TERM));
-    folder.lose_anchor(0);
+    assert!(!folder.anchor(0).exists());
     folder.write("validator-0/data/machine", "elsewhere");
     let _devnet = folder.devnet(1, port);
     eventually("its log is trusted", || folder.read("validator-0/data/machine") != "elsewhere");
