@@ -199,6 +199,7 @@ A page called *attacked* tells of an attempt to break a design, and is listed af
 - [Keeping blocks while there is room](keeping-blocks.md): when a disk is short, remaking from one whole copy, and restoring from a follower
 - [Each validator keeps other old blocks](sampling-old-blocks.md): what survives a loss of over 60% of the shares
 - [Cold storage](cold-storage.md): blocks as plain files, and restoring from them
+- [Cold storage and the clock after a boot, attacked](cold-storage-attacked.md): forged folders, full disks and false jumps
 - [Certified snapshots](snapshots.md): joining an old chain, and proving a balance
 - [The archive, snapshots and time, attacked](years-attacked.md): how a leap lost blocks, and what else was tried
 - [What was only suspected of disks and the archive](suspected-disks.md): twelve leads, and readers who fill a thin line
@@ -623,6 +624,7 @@ The first 47 are numbered by their harm, worst first. Those that are still open 
 - [441 to 443, and 445. Dates of several widths, a consent that needed a key file, and two false messages](bugs/bug-441-small-faults-for-merchants.md)
 - [437 to 440. Four failures in containers and on other kernels that named no cause](bugs/bug-437-causes-that-were-hidden.md)
 - [436. The Python and TypeScript clients opened sockets without bound](bugs/bug-436-sockets-without-bound.md)
+- [443, 444, 446 and 447. A hand-over of nothing, a silent fee, one round of `solo`, and anchors that stayed](bugs/bug-444-small-faults-left-over.md)
 - [448. `pay` ignored `--restored yes`, and paid a line again](bugs/bug-448-restored-was-ignored.md)
 - [460. A fence that was logged again moved into the next epoch](bugs/bug-460-a-repeated-fence-crosses-a-boundary.md)
 - [461. A validator served a forged copy of `shares/`](bugs/bug-461-a-forged-copy-of-the-shares.md)
@@ -636,3 +638,4 @@ The first 47 are numbered by their harm, worst first. Those that are still open 
 - [511. `receipt` finished a transfer with an equal payment's receipt](bugs/bug-511-lookup-took-an-equal-payment.md)
 - [512. `transfer` ignored a signal after a duplicate, and paid](bugs/bug-512-signal-lost-after-a-duplicate.md)
 - [513. A key that had left could attest a height](bugs/bug-513-retired-key-attested-a-height.md)
+- [500 and 501. An export left a folder without its epochs, and the check said too much](bugs/bug-500-cold-storage-without-its-epochs.md)

@@ -9,4 +9,4 @@
 | 443 | After a change of fee, `enact` spoke of new keys, and `status` of "the new stake" | `enact` does so only if a key comes or goes | the same |
 | 445 | The API's reference did not say that a follower serves no snapshot | It does | none |
 
-`status` still shows a hand-over after any change, for the validators do check their shares then. It now says that the change need not be of keys.
+What `status` says in 443 was [mended later](bug-444-small-faults-left-over.md).

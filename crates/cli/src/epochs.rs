@@ -64,7 +64,7 @@ impl FetchEpochs {
 
 /// Extends the file at `path`, which another run may have done meanwhile. `source` is the file of `--epochs`.
 pub(crate) fn save(epochs: &Epochs, path: &Path, source: &Path) -> Result<()> {
-    let cannot_write = || format!("cannot write {}; name another with --out", path.display());
+    let cannot_write = || format!("cannot write {}", path.display());
     let lock = path.with_added_extension("lock");
     // It may be another user's.
     let lock = File::create(&lock)

@@ -6,7 +6,7 @@ use std::path::PathBuf;
 use anyhow::{Context, Result, ensure};
 use rayon::prelude::*;
 use serde_json::json;
-use tidewater_chain::{Chain, Header, Height};
+use tidewater_chain::{Chain, Epoch, Header, Height};
 
 use super::folder::Folder;
 use super::volume::{self, BLOCKS, Number, Volume};
@@ -45,8 +45,15 @@ impl CheckBlocks {
         // Nobody can say that the last change has yet to take effect.
         epochs.chain().on_begun(epochs.chain().latest_epoch().number);
         let (first, last) = check(&folder, epochs.chain(), self.heights)?.into_inner();
-        let words = format!("Blocks {first} to {last} are whole and proven.");
-        out.show(&words, &json!({ "first_height": first, "last_height": last }))
+        let Epoch { number, hash, .. } = epochs.chain().latest_epoch();
+        let words = format!(
+            "Blocks {first} to {last} are whole, and proven as of epoch {number}, whose hash is {hash}.\n\
+             Keys that have retired since could have forged them. To rule that out, give the present epoch's --trusted-hash."
+        );
+        out.show(
+            &words,
+            &json!({ "first_height": first, "last_height": last, "epoch": number, "epoch_hash": hash }),
+        )
     }
 }
 

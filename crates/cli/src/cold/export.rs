@@ -63,6 +63,17 @@ impl ExportBlocks {
 
         let bar = progress("Exporting blocks", (wanted.end.saturating_sub(wanted.start) - had) * BLOCKS);
         let (mut files, mut bytes, mut saved_epoch, mut stream) = (0, 0, None, None);
+        let mut save_epochs = || {
+            let latest = Some(client.chain().latest_epoch().number);
+            if std::mem::replace(&mut saved_epoch, latest) == latest {
+                return Ok(());
+            }
+            epochs::save(&epochs, &folder.epochs_file(), &trust.file(&genesis))
+        };
+        // Theirs may have been lost, or be behind.
+        if !present.is_empty() {
+            save_epochs()?;
+        }
         for number in wanted.clone().filter(|&it| !is_present(it)) {
             let heights = volume::heights(number);
             let (mut blocks, mut parent) = match stream.take() {
@@ -80,7 +91,7 @@ impl ExportBlocks {
                 })?;
                 ensure!(
                     parent.is_none_or(|it| block.proof().header.is_child_of(&it, &client.chain().id())),
-                    "block {height} does not follow the folder's last; one of them is forged, so give --trusted-hash, \
+                    "block {height} does not follow the file before it; one of them is forged, so give --trusted-hash, \
                      and run `tidewater check-blocks`"
                 );
                 parent = Some(block.proof().header);
@@ -88,10 +99,7 @@ impl ExportBlocks {
                 bar.inc(1);
             }
             // First, so that no file is ever there without the epochs that prove it.
-            let latest = Some(client.chain().latest_epoch().number);
-            if std::mem::replace(&mut saved_epoch, latest) != latest {
-                epochs::save(&epochs, &folder.epochs_file(), &trust.file(&genesis))?;
-            }
+            save_epochs()?;
             let file = draft.finish();
             folder.write(number, &file)?;
             (files, bytes, stream) = (files + 1, bytes + file.len(), Some((blocks, parent)));

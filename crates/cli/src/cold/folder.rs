@@ -4,7 +4,7 @@ use std::fs;
 use std::io::ErrorKind;
 use std::path::{Path, PathBuf};
 
-use anyhow::{Context, Result};
+use anyhow::{Context, Result, anyhow};
 use tidewater_chain::Hash;
 use tidewater_client::Epochs;
 use tidewater_node::files::{create, unreadable};
@@ -27,7 +27,11 @@ impl Folder {
         let folder = Self { root: root.to_owned(), chain_id: epochs.chain().id() };
         // Any other epochs file of the chain serves as well.
         if folder.epochs_file().exists() {
-            trust::read(epochs, &folder.epochs_file())?;
+            trust::read(epochs, &folder.epochs_file()).map_err(|error| {
+                anyhow!(
+                    "{error:#}. If it is damaged, move that file away, and save another in its place with `tidewater epochs --out`"
+                )
+            })?;
         }
         Ok(folder)
     }

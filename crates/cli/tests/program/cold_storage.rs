@@ -46,6 +46,27 @@ fn an_export_writes_only_what_the_folder_lacks_and_never_replaces_a_file() {
 }
 
 #[test]
+fn an_export_with_no_block_to_write_still_brings_the_epochs_and_the_check_names_their_last() {
+    let mut chain = Chain::prepare_with(&[1], 1, "--replay-window 8");
+    chain.launch();
+    let (folder, api) = (&chain.folder, format!("--api 127.0.0.1:{}", chain.port(0)));
+    folder.write("p.json", folder.ok(&format!("propose --block-transfers 5000 {api}")));
+    folder.ok(&format!("approve p.json --key v0/validator.key --out 0.approval --yes {api}"));
+    let change = folder.json(&format!("enact p.json 0.approval {api}"));
+    let end = (change["boundary_height"].as_u64().unwrap() + 1).next_multiple_of(64);
+    eventually("a volume of the new epoch has ended", || chain.height(0) > Some(end));
+    let export = export(&chain, 0, &format!("--heights 1-{end}"));
+    folder.ok(&export);
+
+    fs::remove_file(folder.path("cold/epochs.bin")).unwrap();
+    assert_eq!(folder.json(&export)["files"], 0);
+    let said = folder.ok("check-blocks cold");
+    assert!(said.contains(change["hash"].as_str().unwrap()) && said.contains("--trusted-hash"), "{said}");
+    folder.write("cold/epochs.bin", "");
+    folder.fails(&export, &["epochs.bin", "move that file away"]);
+}
+
+#[test]
 fn the_folder_brings_the_blocks_back_after_all_validators_have_lost_their_shares() {
     let mut chain = Chain::prepare_with(&[1; 4], 1, "--replay-window 32");
     chain.each(chain.all(), "sed -i 's/^retain_blocks.*/retain_blocks = 32/' v#/validator.toml");

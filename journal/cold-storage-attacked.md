@@ -1,0 +1,1 @@
+# Cold storage and the clock after a boot, attacked
