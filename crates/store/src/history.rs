@@ -115,12 +115,20 @@ impl HistoryFile {
         }
     }
 
-    /// The highest block up to `tip` whose leaf is known to be missing.
+    /// The last block of a run below `tip` whose leaves are known to be missing.
     fn gap(&self, tip: Height) -> Option<Height> {
-        let missed = *self.missed.lock();
-        let above = |missed: Height| (missed..=tip).take(RUN).find(|&it| self.block_hash(it).is_some());
-        let damaged = missed.and_then(above).filter(|&it| Some(it) > missed).map(|it| it - 1);
+        let missed = self.missed.lock().filter(|&it| it < tip);
+        let damaged = missed.filter(|&it| self.block_hash(it).is_none()).map(|it| self.end_of_run(it, tip));
         damaged.or_else(|| Subtree::peaks(tip).find_map(|peak| self.node(peak, true).err()))
+    }
+
+    /// A block whose leaf is missing while the next one's is here, between two such blocks.
+    fn end_of_run(&self, mut missing: Height, mut held: Height) -> Height {
+        while held - missing > 1 {
+            let middle = missing.midpoint(held);
+            *if self.block_hash(middle).is_some() { &mut held } else { &mut missing } = middle;
+        }
+        missing
     }
 }
 

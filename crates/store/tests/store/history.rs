@@ -21,8 +21,12 @@ struct Case {
 
 impl Case {
     fn new() -> Self {
-        let (world, test) = (World::new(BLOCKS, 0), TestChain::new(&[1, 1]));
-        let headers = Vec::from_iter((1..=BLOCKS).map(|height| *world.block(height).header()));
+        Self::of(BLOCKS)
+    }
+
+    fn of(blocks: Height) -> Self {
+        let (world, test) = (World::new(blocks, 0), TestChain::new(&[1, 1]));
+        let headers = Vec::from_iter((1..=blocks).map(|height| *world.block(height).header()));
         let upgrade = || vec![Change::Set(Parameter::Protocol(3))];
         let slot = test.change(upgrade()).first_slot();
         test.chain.extend(test.announce_over(test.approve(test.propose(upgrade())), slot, &headers)).unwrap();
@@ -89,6 +93,19 @@ fn a_tree_of_history_that_is_missing_or_damaged_is_made_again_from_the_log() {
         assert_eq!(case.provable(&store.archive), BLOCKS);
         assert_eq!(store.archive.history_peaks(), Some(case.world.peaks(BLOCKS)));
     }
+}
+
+#[test]
+fn one_look_up_has_a_long_hole_in_the_tree_of_history_mended() {
+    let case = Case::of(2_048);
+    case.world.checkpoint_at(2_048);
+    let mut tree = fs::read(case.world.path("history")).unwrap();
+    tree[8_192..8_192 + (128 << 10)].fill(0);
+    fs::write(case.world.path("history"), tree).unwrap();
+    let store = case.world.open();
+    assert_eq!(case.path(&store.archive, 200), None);
+    case.fill(&store.archive, |_| None);
+    assert!(case.path(&store.archive, 200).is_some(), "the block that was asked for still has no path");
 }
 
 #[test]
