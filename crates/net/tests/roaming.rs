@@ -523,7 +523,7 @@ fn a_link_uses_the_newest_version_that_both_speak_and_none_is_a_named_trouble() 
     world.restart(speaking(A, 3, 3), published(A), Gate::Open);
     world.mends_within_ms(1000);
     let versions = world.host(B).endpoint.survey(Duration::ZERO).versions;
-    assert_eq!(versions, [(3, vec![0]), (5, vec![2, 3, 4, 5])].into());
+    assert_eq!(versions, [(3, vec![0]), (Versions::BUILT.newest, vec![2, 3, 4, 5])].into());
     world.restart(speaking(B, 4, 4), published(B), Gate::Open);
     world.run_ms(8000);
     assert_eq!(world.deaf(), [(A, B), (B, A)]);
@@ -531,7 +531,10 @@ fn a_link_uses_the_newest_version_that_both_speak_and_none_is_a_named_trouble() 
         let theirs = Versions { oldest: version, newest: version };
         assert_eq!(world.causes(id), [(other, Cause::WrongVersion(theirs))]);
     }
-    assert!(Endpoint::new(speaking(A, 4, 6)).is_err() && Endpoint::new(speaking(A, 4, 3)).is_err());
+    assert!(
+        Endpoint::new(speaking(A, 4, Versions::BUILT.newest + 1)).is_err()
+            && Endpoint::new(speaking(A, 4, 3)).is_err()
+    );
 }
 
 #[test]

@@ -38,6 +38,17 @@ fn every_shipped_scenario_makes_a_plan() {
     }
 }
 
+/// Otherwise it fails at its end, where every link must have the newest version.
+#[test]
+fn no_shipped_scenario_ends_with_a_group_on_an_old_link_version() {
+    for path in fs::read_dir(root().join("scenarios")).unwrap().map(|entry| entry.unwrap().path()) {
+        let groups = plan_file(path.clone()).unwrap().scenario.groups;
+        for [_, newest] in groups.iter().filter_map(|it| it.lives.last()?.link_versions) {
+            assert_eq!(newest, tidewater_net::Versions::BUILT.newest, "{}", path.display());
+        }
+    }
+}
+
 #[test]
 fn the_documented_scenario_makes_a_plan() {
     let guide = fs::read_to_string(root().join("docs/reference/lab.md")).unwrap();

@@ -125,7 +125,7 @@ fn solo_measures_a_program_more_than_once() {
 /// The one that ends without version 3 could not have spoken to anyone at the start, and the run checks every link at its end.
 #[test]
 fn validators_cross_a_version_and_move_one_by_one_under_load() {
-    let moves = ["", "moved = true", "nat = true", "nat = true", "", "link_versions = [4, 5]"];
+    let moves = ["", "moved = true", "nat = true", "nat = true", "", "link_versions = [4, 6]"];
     let mut scenario = "validators = 6\naccounts = 100\nrate = 100\nseconds = 32\nslot_ms = 100\n".to_owned();
     for (id, life) in moves.into_iter().enumerate() {
         let (at_s, stake) = (1 + 5 * id, if id < 2 { 18 } else { 16 });
