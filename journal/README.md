@@ -638,4 +638,8 @@ The first 47 are numbered by their harm, worst first. Those that are still open 
 - [511. `receipt` finished a transfer with an equal payment's receipt](bugs/bug-511-lookup-took-an-equal-payment.md)
 - [512. `transfer` ignored a signal after a duplicate, and paid](bugs/bug-512-signal-lost-after-a-duplicate.md)
 - [513. A key that had left could attest a height](bugs/bug-513-retired-key-attested-a-height.md)
+- [525. A long hole in the tree of history was never mended](bugs/bug-525-long-hole-in-the-tree.md)
+- [526. An upgrade could be a chain's last change](bugs/bug-526-upgrade-without-the-history.md)
+- [527. `enact` called upgraded validators old, and pointed to `--force`](bugs/bug-527-laggard-makes-all-look-old.md)
+- [528. The rehearsals of an upgrade ended on link version 5](bugs/bug-528-upgrade-scenarios-end-on-link-5.md)
 - [500 and 501. An export left a folder without its epochs, and the check said too much](bugs/bug-500-cold-storage-without-its-epochs.md)

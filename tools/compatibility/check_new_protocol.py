@@ -72,6 +72,7 @@ def move_to_new_protocol(box: Sandbox) -> None:
     early = box.attempt(ENACT)
     assert early.returncode == 1 and f"lacks protocol {PROTOCOL}" in early.stdout + early.stderr, f"40% would have stopped: {early}"
     upgrade(box, 2)
+    eventually("a validator to have the history", lambda: not fetch(0, "/v1/status")["lacks_history"])
     boundary = enact(box, (0, 1, 2))
 
     eventually("the old validator to stop", box.running[str(LAGGARD)].poll)

@@ -43,7 +43,8 @@ pub(crate) struct Enact {
     dry_run: bool,
     // Off by default, for a new committee of which over 40% never runs stops the chain for good. Turn it on if you know that those
     // who have not approved will run. It has nothing to measure. See journal/changing-the-committee.md.
-    /// Go ahead although under 80% of the coming stake has approved, or is known to be upgraded, or a leaver would lose its index
+    /// Go ahead although under 80% of the coming stake has approved, or is known to be upgraded, or a leaver would lose its
+    /// index, or validators lack the history that protocol 3 needs
     #[arg(long)]
     force: bool,
     #[command(flatten)]
@@ -63,7 +64,7 @@ impl Enact {
                 super::upgraded::check(chain, &preview, &self.connection.api.endpoints).await?;
                 super::indexes::check(chain, &preview, &self.connection.api.endpoints).await?;
             }
-            super::history::warn(chain, &preview, &self.connection.api.endpoints, out).await;
+            super::history::check(chain, &preview, &self.connection.api.endpoints, self.force, out).await?;
             if self.dry_run {
                 return out
                     .show(&format!("{standing}\nIt can be enacted."), &json!({ "approved": approved }));
@@ -136,7 +137,9 @@ impl Enact {
             if refusals.count() == endpoints.len() || Instant::now() >= deadline {
                 let why = match faults.len() == endpoints.len() {
                     true => Error::Unanswered(faults).to_string(),
-                    false => "No leader announces it while the chain is stalled".into(),
+                    false => "No leader announces it while the chain is stalled, or while too much of the stake lacks \
+                              its protocol or the history of blocks"
+                        .into(),
                 };
                 bail!(
                     "the proposal is not known to be final, and may yet be up to height {}; run this again\n{why}",

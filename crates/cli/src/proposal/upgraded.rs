@@ -17,7 +17,7 @@ pub(super) async fn check(chain: &Chain, preview: &Preview, nodes: &[Endpoint]) 
     // Keys that have only ever been members under this protocol were started by a release that knows it.
     let older = chain.epochs().take_while(|epoch| epoch.rules.protocol < *protocol);
     let Some(last_older) = older.last() else { return Ok(()) };
-    let (versions, faults) = link_versions(nodes).await;
+    let (versions, faults) = link_versions(nodes, Versions::first_with(*protocol)).await;
     let may_be_old = |&(id, entry): &(ValidatorId, &Entry)| {
         last_older.committee.validator_with(&entry.vote_key).is_some()
             && versions.get(&id).is_none_or(|&version| version < Versions::first_with(*protocol))
@@ -40,14 +40,18 @@ pub(super) async fn check(chain: &Chain, preview: &Preview, nodes: &[Endpoint]) 
     })
 }
 
-/// The oldest version in which any of the `nodes` speaks with each member, and the errors of those that gave no answer.
-/// A follower has no links, and nobody has one with a member that is down.
-async fn link_versions(nodes: &[Endpoint]) -> (HashMap<ValidatorId, u16>, String) {
+/// The oldest version in which any of the `nodes` speaks with each member, and what is wrong with those that gave no answer,
+/// or speak the `needed` one with nobody. A follower has no links, and nobody has one with a member that is down.
+async fn link_versions(nodes: &[Endpoint], needed: u16) -> (HashMap<ValidatorId, u16>, String) {
     let (mut versions, mut faults) = (HashMap::new(), String::new());
-    for table in join_all(nodes.chunks(1).map(members::fetch)).await {
+    for (node, table) in nodes.iter().zip(join_all(nodes.chunks(1).map(members::fetch)).await) {
         let rows = table.map(|(_, it)| it.members).inspect_err(|error| faults += &format!("\n{error}"));
-        for (id, version) in rows.into_iter().flatten().filter_map(|it| Some((it.id, it.seen.link_version?)))
-        {
+        let links =
+            Vec::from_iter(rows.into_iter().flatten().filter_map(|it| Some((it.id, it.seen.link_version?))));
+        if links.iter().map(|it| it.1).max().is_some_and(|newest| newest < needed) {
+            faults += &format!("\n{node} lacks it too, so all its links look old. Leave it out of --api");
+        }
+        for (id, version) in links {
             versions.entry(id).and_modify(|oldest| *oldest = version.min(*oldest)).or_insert(version);
         }
     }

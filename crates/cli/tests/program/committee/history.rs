@@ -104,3 +104,26 @@ fn an_old_receipt_is_renewed_by_nodes_that_joined_from_snapshots_after_all_its_k
         assert!(proof.header.height == height && proof.verify(&reader).is_ok());
     }
 }
+
+#[test]
+fn a_chain_whose_validators_have_lost_old_headers_is_not_moved_to_protocol_3_until_they_are_restored() {
+    let mut chain = Chain::founded(&[1, 1, 1], 1, "--protocol 2");
+    let _follower = chain.follow(3, "");
+    eventually("a snapshot that is far on", || chain.height(0) > Some(150));
+    for id in chain.all() {
+        chain.kill(id..id + 1);
+        chain.replace_machine(id);
+        chain.start(id..id + 1);
+        chain.votes_in(0, chain.all());
+    }
+    chain.kill(chain.all());
+    chain.each(chain.all(), "rm -r v#/data/shares v#/data/history");
+    chain.start(chain.all());
+    chain.votes_in(0, chain.all());
+
+    chain.propose("--protocol 3", chain.all());
+    chain.folder.fails(&chain.enactment(), &["could never change", "\"v0\"", "restore"]);
+    chain.folder.ok(&Chain::on(0, &format!("restore --from 127.0.0.1:{}", chain.port(3))));
+    eventually("one has the history", || chain.status(0)["lacks_history"] == false);
+    chain.enact();
+}

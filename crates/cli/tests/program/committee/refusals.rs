@@ -119,6 +119,7 @@ fn protocol_3_is_not_enacted_while_a_quarter_links_as_release_0_3_does() {
     eventually("the link", || chain.members(0)[1]["seen"]["link_version"] == 5);
     chain.propose("--protocol 3", 0..2);
     chain.folder.fails(&chain.enactment(), &["lacks protocol 3", "\"v1\" (link 5)", "--force"]);
+    chain.folder.fails(&chain.enactment(), &[&format!(":{} lacks it too", chain.port(1))]);
     chain.propose("--stake v1=2", 0..2);
     assert!(chain.folder.ok(&format!("{} --dry-run", chain.enactment())).contains("can be enacted"));
 }
