@@ -6,9 +6,13 @@ import { boundaryAfter, type Chain, type Epoch } from "./chain.js";
 import { MOST_SILENCE_MS } from "./http.js";
 import { isRetiredBy } from "./retirement.js";
 import { stopwatch } from "./stopwatch.js";
+import { timeBounds } from "./time.js";
 
 /** A reader that has only one node's word allows so many slots for each block before a boundary, since some are skipped. */
 const SLOTS_PER_BLOCK = 2;
+
+/** No majority of a reader's nodes can make a boundary later than this, for they may all be the leavers'. */
+const LONGEST_STALL_MS = 24 * 3_600_000;
 
 /** All clients of a chain share what they know of it. */
 const all = new WeakMap<Chain, Present>();
@@ -60,9 +64,9 @@ export class Present {
     this.#limit(SLOTS_PER_BLOCK * this.blocksLeftAt(height));
   }
 
-  /** No node has claimed more than `height`. If that `isAgreed`, the boundary is still so far off, however late it is. */
+  /** No node has claimed more than `height`. If that `isAgreed`, the boundary is still so far off, unless a day has passed. */
   onHeights(height: number, isAgreed: boolean): void {
-    if (isAgreed) this.#grant(this.blocksLeftAt(height));
+    if (isAgreed && !this.#isLongPast) this.#grant(this.blocksLeftAt(height));
     else if (this.isRetiring) this.#limit(this.blocksLeftAt(height));
   }
 
@@ -71,8 +75,20 @@ export class Present {
     return Math.max(0, this.chain.epochs.at(-1)!.firstHeight - height);
   }
 
+  /** Retired keys can date their own proof of a change as they like, so a date can only refuse a grace. */
+  get #isLongPast(): boolean {
+    const block = this.chain.epochs.at(-1)!.proof?.block;
+    if (!block) return true;
+    const { header } = "suffix" in block ? block.suffix : block.reconfiguration;
+    return Date.now() - timeBounds(header.time).latest_ms > this.#spanMs(this.#mostSlots) + LONGEST_STALL_MS;
+  }
+
+  get #mostSlots(): number {
+    return SLOTS_PER_BLOCK * boundaryAfter(this.chain, 1);
+  }
+
   #grant(slots: number): void {
-    const grantedMs = this.#spanMs(Math.min(slots, SLOTS_PER_BLOCK * boundaryAfter(this.chain, 1)));
+    const grantedMs = this.#spanMs(Math.min(slots, this.#mostSlots));
     this.#grace = { epoch: this.chain.epochs.at(-1)!, elapsedMs: stopwatch(), grantedMs };
   }
 

@@ -4,16 +4,17 @@ use std::collections::HashMap;
 use std::path::PathBuf;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
+use std::time::{Duration, UNIX_EPOCH};
 
 use parking_lot::Mutex;
 use tidewater_api::{Code, Status};
 use tidewater_chain::{
     Chain, Epoch, EpochChangeProof, EpochError, EpochNumber, EpochsFileError, Finality, FinalityProof, Hash,
-    Height, ProofError, Slot, epoch_of,
+    Header, Height, ProofError, Slot, epoch_of,
 };
 use tokio::time::timeout;
 
-use crate::grace::Grace;
+use crate::grace::{Grace, is_long_past};
 use crate::location::Location;
 use crate::memory::{Memory, MemoryError};
 use crate::{Endpoint, Fault, Stretches, Timing};
@@ -35,7 +36,7 @@ pub struct Epochs {
     /// The first height of the latest epoch that is known to have begun.
     begun_at: AtomicU64,
     /// Its lock is held while a change is added.
-    grace: Mutex<Grace>,
+    grace: Arc<Mutex<Grace>>,
     is_grace_endless: bool,
     /// Each node is asked by one caller at a time, and none waits for another node.
     turns: Mutex<HashMap<Arc<Location>, Arc<tokio::sync::Mutex<()>>>>,
@@ -44,7 +45,7 @@ pub struct Epochs {
 impl Epochs {
     /// Goes on from what `chain` knows.
     pub fn new(chain: Arc<Chain>) -> Self {
-        let (begun_at, grace, turns) = Default::default();
+        let (grace, (begun_at, turns)) = (Grace::of(&chain), Default::default());
         Self { chain, trusted: None, memory: None, begun_at, grace, is_grace_endless: false, turns }
     }
 
@@ -137,11 +138,11 @@ impl Epochs {
         self.present().number > self.begun().number
     }
 
-    /// No node has claimed more than `height`. If that `is_agreed`, the boundary is still so far off, however late it is.
+    /// No node has claimed more than `height`. If that `is_agreed`, the boundary is still so far off, unless a day has passed.
     pub(crate) fn on_heights(&self, height: Height, is_agreed: bool) {
         let Some(coming) = self.coming_retirement() else { return };
         let blocks = coming.first_height.saturating_sub(height).min(self.longest_grace());
-        match is_agreed {
+        match is_agreed && !is_long_past(&self.chain, coming, self.longest_grace()) {
             true => self.grace.lock().grant(&self.chain, coming.number, blocks),
             false => self.grace.lock().limit(&self.chain, blocks),
         }
@@ -159,6 +160,7 @@ impl Epochs {
     pub fn on_final(&self, height: Height) {
         let epoch = self.chain.epoch_at_height(height);
         self.chain.on_begun(epoch.number);
+        self.grace.lock().end(epoch.number);
         if let Some(blocks) = self.chain.latest_epoch().first_height.checked_sub(height) {
             self.grace.lock().limit(&self.chain, SLOTS_PER_BLOCK.saturating_mul(blocks));
         }
@@ -166,6 +168,20 @@ impl Epochs {
             && let Some(memory) = &self.memory
         {
             memory.keep(&self.chain, epoch.number);
+        }
+    }
+
+    /// For a node that starts with this `tip` in its own ledger. A pending retirement gets the grace that was left at that block's
+    /// date. If retired keys chose the date, the ledger is forged already.
+    pub fn resume_at(&self, tip: &Header) {
+        self.on_final(tip.height);
+        let Some(coming) = self.coming_retirement() else { return };
+        let age = UNIX_EPOCH.elapsed().unwrap_or_default().abs_diff(Duration::from_millis(tip.time.unix_ms));
+        let left = SLOTS_PER_BLOCK.saturating_mul(coming.first_height.saturating_sub(tip.height));
+        if let Some(blocks) =
+            left.min(self.longest_grace()).checked_sub(self.chain.latest_rules().slots_in(age))
+        {
+            self.grace.lock().grant(&self.chain, coming.number, blocks);
         }
     }
 

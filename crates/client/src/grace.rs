@@ -2,18 +2,38 @@
 //! believed, or payments would stop. But its keys can replay those minutes for ever after, with any dates. So a reader counts
 //! them down on its own clock, and need not be told that they are over. See journal/readers-and-retired-keys.md.
 
-use std::time::Duration;
+use std::sync::{Arc, Weak};
+use std::time::{Duration, UNIX_EPOCH};
 
-use tidewater_chain::{Chain, Epoch, EpochNumber, Height};
+use parking_lot::Mutex;
+use tidewater_chain::{Announcement, Chain, Epoch, EpochNumber, Height};
 
 use crate::Timing;
 use crate::moment::Moment;
+
+/// No majority of a reader's nodes can make a boundary later than this, for they may all be the leavers'.
+const LONGEST_STALL: Duration = Duration::from_secs(24 * 3600);
 
 /// For how long an epoch may be taken as yet to begin. One that no node has told of has no grace.
 #[derive(Debug, Default)]
 pub(crate) struct Grace(Option<(EpochNumber, Moment, Duration)>);
 
 impl Grace {
+    /// All readers of one `chain` share it, since only the first to fetch a change is told of it by a node.
+    pub(crate) fn of(chain: &Arc<Chain>) -> Arc<Mutex<Self>> {
+        type Entry = (Weak<Chain>, Arc<Mutex<Grace>>);
+        static ALL: Mutex<Vec<Entry>> = Mutex::new(Vec::new());
+        let mut all = ALL.lock();
+        all.retain(|it| it.0.strong_count() > 0);
+        all.iter().find(|it| it.0.as_ptr() == Arc::as_ptr(chain)).map(|it| it.1.clone()).unwrap_or_else(
+            || {
+                let grace = Arc::<Mutex<Self>>::default();
+                all.push((Arc::downgrade(chain), grace.clone()));
+                grace
+            },
+        )
+    }
+
     /// Gives `coming` the time that so many `blocks` take.
     pub(crate) fn grant(&mut self, chain: &Chain, coming: EpochNumber, blocks: Height) {
         self.0 = Some((coming, Moment::now(), span(chain, blocks)));
@@ -26,9 +46,27 @@ impl Grace {
         }
     }
 
+    /// Ends it, if it is for an epoch up to `begun`.
+    pub(crate) fn end(&mut self, begun: EpochNumber) {
+        self.0.take_if(|it| it.0 <= begun);
+    }
+
     pub(crate) fn lasts(&self, coming: &Epoch) -> bool {
         self.0.is_some_and(|(number, since, granted)| number == coming.number && since.elapsed() < granted)
     }
+}
+
+/// Whether the boundary of `coming`, which takes so many `blocks` at most, is too late for any stall. Retired keys can date their
+/// own proof of a change as they like, so a date can only refuse a grace.
+pub(crate) fn is_long_past(chain: &Chain, coming: &Epoch, blocks: Height) -> bool {
+    let header = match coming.proof.as_deref().map(|it| &it.block) {
+        Some(Announcement::Reconfiguration(proof)) => &proof.header,
+        Some(Announcement::Suffix { header, .. }) => header,
+        None => return true,
+    };
+    let announced = Duration::from_millis(*header.time.bounds().end());
+    UNIX_EPOCH.elapsed().unwrap_or_default().saturating_sub(announced)
+        > time_of(chain, blocks) + LONGEST_STALL
 }
 
 /// With time to ask the nodes again.

@@ -95,7 +95,7 @@ impl Follower {
             leap(&mut store, &epochs, &sources)?;
         }
         let (archive, height) = (store.archive.clone(), store.ledger.tip().height);
-        epochs.on_final(height);
+        epochs.resume_at(store.ledger.tip());
         let unusable = || format!("cannot keep where statements begin in {}", data_dir.display());
         let index = Arc::new(Index::open(
             data_dir.join("statements"),

@@ -41,9 +41,12 @@ fn retire(stage: &Stage) {
     admit(stage, OUTWEIGHS_FOUNDERS);
 }
 
-/// Only announces it, and gives its first height.
+/// Has only announced it, a minute ago, and gives its first height.
 fn announce_retirement(stage: &Stage) -> u64 {
-    stage.world.reconfigure(Change::Admit(Member { stake: OUTWEIGHS_FOUNDERS, entry: entry(5) }))
+    let leader_ms = std::time::UNIX_EPOCH.elapsed().unwrap().as_millis() as u64 - 60_000;
+    stage
+        .world
+        .reconfigure_at(Change::Admit(Member { stake: OUTWEIGHS_FOUNDERS, entry: entry(5) }), leader_ms)
 }
 
 fn fresh(stage: &Stage) -> Epochs {

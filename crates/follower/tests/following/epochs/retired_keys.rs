@@ -2,7 +2,7 @@
 
 use std::sync::Arc;
 use std::sync::atomic::{AtomicUsize, Ordering::SeqCst};
-use std::time::Duration;
+use std::time::{Duration, UNIX_EPOCH};
 
 use tidewater_api::{Position, Status};
 use tidewater_chain::{ProofError, Receipt, Transfer};
@@ -324,4 +324,97 @@ async fn a_follower_stores_no_block_of_retired_keys_that_is_no_ancestor_of_a_lat
     assert!(stage.status_when("the forged block is judged", is_decided).await.height <= 1);
     stage.follow(&[Conduct::Honest]).await;
     stage.assert_true().await;
+}
+
+#[tokio::test]
+async fn a_client_with_one_node_pays_through_a_retirement_that_another_client_of_its_chain_has_fetched() {
+    let (stage, chain) = (founded(), Arc::new(founded().world.test.chain.at_genesis()));
+    let first_height = announce_retirement(&stage);
+    let node = vec![stage.world.serve(Conduct::Honest).await];
+    let [first, second] = [(); 2].map(|()| Client::new(chain.clone(), node.clone()));
+    first.sync_epochs().await.unwrap();
+    let announced = stage.world.block(4).unwrap().proof;
+    assert_eq!(second.proof(4).await, Ok(Some(announced.clone())));
+
+    stage.grow(first_height + 3 - stage.world.height());
+    first.height().await.unwrap();
+    let third = Client::new(chain, node);
+    assert_eq!(announced.verify(&**third.verifier()), Err(ProofError::Untied));
+}
+
+/// Stops a follower with one source between the announcement and the boundary, at a block of this `age`.
+async fn restarted_before_the_boundary(age: Duration) -> Stage {
+    let mut stage = founded();
+    announce_retirement(&stage);
+    let world = stage.world.clone();
+    let mut block = world.seal(&world.block(world.height()).unwrap().proof.header, Vec::new(), &[0]);
+    let header = &mut block.proof.header;
+    header.time.unix_ms = (UNIX_EPOCH.elapsed().unwrap() - age).as_millis() as u64;
+    block.proof.finality = world.test.finality(header.id(&world.test.chain.id()));
+    world.blocks.send_modify(|blocks| blocks.push(block));
+    stage.follow(&[Conduct::Honest]).await;
+    stage.caught_up().await;
+    stage.stop();
+    stage.grow(2);
+    stage.follow(&[Conduct::Frank]).await;
+    stage
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 1)]
+async fn a_follower_with_one_source_goes_on_after_a_restart_before_a_retirements_boundary() {
+    let stage = restarted_before_the_boundary(Duration::ZERO).await;
+    stage.status_when("it has the chain", |it| it.height == stage.world.height()).await;
+}
+
+/// Its source looks just like retired keys that replay that time.
+#[tokio::test(flavor = "multi_thread", worker_threads = 1)]
+async fn a_follower_that_was_down_until_the_boundary_was_due_takes_no_untied_block() {
+    let stage = restarted_before_the_boundary(Duration::from_secs(3600)).await;
+    let is_decided =
+        |it: &Status| it.height > 5 || it.sources[0].fault.iter().any(|it| it.contains("retire"));
+    assert_eq!(stage.status_when("the next block is judged", is_decided).await.height, 5);
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 1)]
+async fn a_follower_whose_source_gives_paths_for_certificates_restarts_and_serves_true_receipts() {
+    let mut stage = founded_on(3);
+    retire(&stage);
+    let by_path = Conduct::Altering(|world, block| {
+        if let Some(proof) = world.proof_by_path(block.proof.header.height) {
+            block.proof = proof;
+        }
+    });
+    stage.follow(&[by_path]).await;
+    stage.status_when("it has the chain", |it| it.height == stage.world.height()).await;
+    stage.follow(&[Conduct::Honest]).await;
+    stage.assert_true().await;
+}
+
+/// Two nodes replay the announcement, and say that it is fresh. The reader has only the `stage`'s file besides.
+async fn look_up_at_replayers(stage: &Stage) -> Result<Option<Receipt>, Error> {
+    let fork = founded();
+    announce_retirement(&fork);
+    let unpaid = fork.world.test.transfer(0, 1, 999, 0, 9);
+    fork.world.add(vec![unpaid]);
+    let forgers = vec![fork.world.serve(Conduct::Frank).await, fork.world.serve(Conduct::Frank).await];
+    look_up(&informed(stage, forgers, 30_000), &unpaid).await
+}
+
+#[tokio::test]
+async fn no_majority_of_nodes_makes_a_retirement_pending_that_was_announced_long_ago() {
+    let stage = founded();
+    retire(&stage);
+    let Err(Error::Unanswered(faults)) = look_up_at_replayers(&stage).await else {
+        panic!("it believes the forgers")
+    };
+    assert!(faults.iter().all(|it| it.1 == Fault::Untied), "{faults:?}");
+}
+
+/// Honest nodes of a slow chain look the same.
+#[tokio::test]
+#[should_panic(expected = "it believes the forgers")]
+async fn no_majority_of_nodes_makes_a_retirement_pending_on_the_day_of_its_announcement() {
+    let stage = founded();
+    stage.grow(announce_retirement(&stage));
+    assert!(!matches!(look_up_at_replayers(&stage).await, Ok(Some(_))), "it believes the forgers");
 }
