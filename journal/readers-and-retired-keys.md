@@ -35,7 +35,7 @@ The old committee must be believed then, and no tie exists yet. But its keys can
 The longer of the monotonic and the wall clock counts, so a machine that was suspended does not resume its grace.
 `restore` has no such limit. It is needed in just such a stall, and the validator ties each block by itself.
 
-**What is left.** The grace outlasts the boundary by up to ten seconds, or with one node by as long as the blocks that were left when it last heard a true height. A reader whose honest nodes all lag gets a longer one from them. Keys must leak within that time, and the reader must hear no honest node that is up to date. In 0.3.0 honest nodes that were `busy` stopped such a forgery, and dead ones never did.
+**What is left.** The grace outlasts the boundary by up to ten seconds, or with one node by as long as the blocks that were left when it last heard a true height. A reader whose honest nodes all lag gets a longer one from them. Keys must leak within that time, and the reader must hear no honest node that is up to date. In 0.3.0 honest nodes that were `busy` stopped such a forgery, and dead ones never did. [The attack](readers-attacked.md) narrowed this, and limited the majority to a day.
 A committee that only the sum of several changes retires is believed until the reader learns that the last has begun, or its grace ends.
 
 ## Asking everyone first

@@ -91,6 +91,7 @@ export class Epochs {
     if (!this.chain.epochs[latest]) throw new Problem("catching_up");
     await this.#fetchUnless(api, true, agrees);
     ensure(agrees(), "WrongEpoch", "the node's epoch is none of this chain's");
+    this.present.onClaimed(Number(status.height));
   }
 
   get #trustedEpoch(): Epoch | undefined {

@@ -20,7 +20,7 @@ const all = new WeakMap<Chain, Present>();
 export class Present {
   #begun = 0;
   /** For how long an epoch may be taken as yet to begin. One that no node has told of has no grace. */
-  #grace?: { epoch: Epoch; elapsedMs: () => number; grantedMs: number };
+  #grace?: { epoch: Epoch; elapsedMs: () => number; grantedMs: number; isAgreed: boolean };
 
   private constructor(readonly chain: Chain) {}
 
@@ -56,7 +56,12 @@ export class Present {
 
   /** A node has just shown the latest change. One that lies could as well have hidden it. */
   onLearned(): void {
-    this.#grant(Infinity);
+    this.#grant(Infinity, false);
+  }
+
+  /** A node says that it has come to `height`. It may be too busy to prove that, so only a majority outweighs it. */
+  onClaimed(height: number): void {
+    if (this.blocksLeftAt(height) === 0 && !this.#grace?.isAgreed) this.#grace = undefined;
   }
 
   /** The chain is proven to have come to `height`. */
@@ -66,7 +71,7 @@ export class Present {
 
   /** No node has claimed more than `height`. If that `isAgreed`, the boundary is still so far off, unless a day has passed. */
   onHeights(height: number, isAgreed: boolean): void {
-    if (isAgreed && !this.#isLongPast) this.#grant(this.blocksLeftAt(height));
+    if (isAgreed && !this.#isLongPast) this.#grant(this.blocksLeftAt(height), true);
     else if (this.isRetiring) this.#limit(this.blocksLeftAt(height));
   }
 
@@ -87,9 +92,9 @@ export class Present {
     return SLOTS_PER_BLOCK * boundaryAfter(this.chain, 1);
   }
 
-  #grant(slots: number): void {
+  #grant(slots: number, isAgreed: boolean): void {
     const grantedMs = this.#spanMs(Math.min(slots, this.#mostSlots));
-    this.#grace = { epoch: this.chain.epochs.at(-1)!, elapsedMs: stopwatch(), grantedMs };
+    this.#grace = { epoch: this.chain.epochs.at(-1)!, elapsedMs: stopwatch(), grantedMs, isAgreed };
   }
 
   #limit(slots: number): void {

@@ -213,6 +213,13 @@ test("no majority of nodes makes a retirement pending that was announced long ag
   await assert.rejects(client.submit(world.forged.transfer, signal), { code: "untied" });
 });
 
+test("a node that says the boundary has passed stops a forger, though it gives no block", async (context) => {
+  const world = WORLDS["between an announcement and its boundary"];
+  const honest: Conduct = { refuse: ({ pathname }) => (pathname.includes("blocks") ? [502, "down"] : undefined) };
+  const [client, signal] = await strict(context, world, world.fresh(), [{ forged: world.forged, tells: true }, honest]);
+  await assert.rejects(client.receipt(idOf(world.forged), signal), { code: "untied" });
+});
+
 test("a proven balance waits for a snapshot of the present committee", async (context) => {
   const [old, present] = [rooted.balanceAt(32), rooted.balanceAt(rooted.boundary + 4)];
   const { address } = old.page.accounts[0]!;

@@ -143,7 +143,7 @@ impl Epochs {
         let Some(coming) = self.coming_retirement() else { return };
         let blocks = coming.first_height.saturating_sub(height).min(self.longest_grace());
         match is_agreed && !is_long_past(&self.chain, coming, self.longest_grace()) {
-            true => self.grace.lock().grant(&self.chain, coming.number, blocks),
+            true => self.grace.lock().agree(&self.chain, coming.number, blocks),
             false => self.grace.lock().limit(&self.chain, blocks),
         }
     }
@@ -228,9 +228,11 @@ impl Epochs {
         self.learn(node, latest).await?.then_some(()).ok_or(Fault::CATCHING_UP)?;
         self.fetch_unless(node, true, agrees).await?;
         agrees().then_some(()).ok_or(Fault::Wrong("its epoch is none of this chain's"))?;
-        if self.chain.epoch_at_height(status.height).number <= self.begun().number {
+        let claimed = self.chain.epoch_at_height(status.height).number;
+        if claimed <= self.begun().number {
             return Ok(());
         }
+        self.grace.lock().dispute(claimed);
         match Box::pin(self.prove_height(node, status.height)).await {
             Err(fault) if fault.code() == Some(Code::Busy) => Err(fault),
             // All else that it has said is as good without.

@@ -16,7 +16,16 @@ const LONGEST_STALL: Duration = Duration::from_secs(24 * 3600);
 
 /// For how long an epoch may be taken as yet to begin. One that no node has told of has no grace.
 #[derive(Debug, Default)]
-pub(crate) struct Grace(Option<(EpochNumber, Moment, Duration)>);
+pub(crate) struct Grace(Option<Grant>);
+
+#[derive(Debug)]
+struct Grant {
+    coming: EpochNumber,
+    since: Moment,
+    granted: Duration,
+    /// Whether most of the reader's nodes have asked for it.
+    is_agreed: bool,
+}
 
 impl Grace {
     /// All readers of one `chain` share it, since only the first to fetch a change is told of it by a node.
@@ -36,23 +45,33 @@ impl Grace {
 
     /// Gives `coming` the time that so many `blocks` take.
     pub(crate) fn grant(&mut self, chain: &Chain, coming: EpochNumber, blocks: Height) {
-        self.0 = Some((coming, Moment::now(), span(chain, blocks)));
+        self.0 = Some(Grant { coming, since: Moment::now(), granted: span(chain, blocks), is_agreed: false });
+    }
+
+    /// The same on the word of a majority.
+    pub(crate) fn agree(&mut self, chain: &Chain, coming: EpochNumber, blocks: Height) {
+        self.0 = Some(Grant { coming, since: Moment::now(), granted: span(chain, blocks), is_agreed: true });
     }
 
     /// Leaves it no more than that.
     pub(crate) fn limit(&mut self, chain: &Chain, blocks: Height) {
-        if let Some((_, since, granted)) = &mut self.0 {
+        if let Some(Grant { since, granted, .. }) = &mut self.0 {
             *granted = (since.elapsed() + span(chain, blocks)).min(*granted);
         }
     }
 
     /// Ends it, if it is for an epoch up to `begun`.
     pub(crate) fn end(&mut self, begun: EpochNumber) {
-        self.0.take_if(|it| it.0 <= begun);
+        self.0.take_if(|it| it.coming <= begun);
+    }
+
+    /// A node says that the epoch `claimed` has begun. It may be too busy to prove that, so only a majority outweighs it.
+    pub(crate) fn dispute(&mut self, claimed: EpochNumber) {
+        self.0.take_if(|it| it.coming <= claimed && !it.is_agreed);
     }
 
     pub(crate) fn lasts(&self, coming: &Epoch) -> bool {
-        self.0.is_some_and(|(number, since, granted)| number == coming.number && since.elapsed() < granted)
+        self.0.as_ref().is_some_and(|it| it.coming == coming.number && it.since.elapsed() < it.granted)
     }
 }
 

@@ -418,3 +418,52 @@ async fn no_majority_of_nodes_makes_a_retirement_pending_on_the_day_of_its_annou
     stage.grow(announce_retirement(&stage));
     assert!(!matches!(look_up_at_replayers(&stage).await, Ok(Some(_))), "it believes the forgers");
 }
+
+#[tokio::test]
+async fn a_node_that_says_the_boundary_has_passed_stops_a_forger_though_it_gives_no_block() {
+    let (stage, fork) = (founded(), founded());
+    retire(&stage);
+    announce_retirement(&fork);
+    let unpaid = fork.world.test.transfer(0, 1, 999, 0, 9);
+    fork.world.add(vec![unpaid]);
+    let (forger, honest) =
+        (fork.world.serve(Conduct::Frank).await, stage.world.serve(Conduct::Lacking(u64::MAX)).await);
+    let answer = look_up(&patient_client_of(&stage, vec![forger, honest]), &unpaid).await;
+    assert!(!matches!(answer, Ok(Some(_))), "it believes the forger");
+}
+
+#[tokio::test]
+async fn one_node_of_three_that_says_the_boundary_has_passed_does_not_stop_payments() {
+    let (stage, ahead) = (founded(), founded());
+    announce_retirement(&stage);
+    stage.grow(2);
+    retire(&ahead);
+    let (paid, honest) = (*stage.truth().last().unwrap(), || stage.world.serve(Conduct::Honest));
+    let liar = ahead.world.serve(Conduct::Lacking(u64::MAX)).await;
+    let client = patient_client_of(&stage, vec![honest().await, honest().await, liar]);
+    for _ in 0..2 {
+        assert_eq!(look_up(&client, &paid).await.unwrap().map(|it| it.transfer), Some(paid));
+        client.sync_epochs().await.unwrap();
+    }
+}
+
+#[tokio::test(flavor = "multi_thread")]
+#[ignore = "timed, so run it on an idle machine"]
+async fn a_client_as_shipped_heeds_honest_nodes_that_answer_within_nine_slots() {
+    let (stage, fork, unpaid) = replayed();
+    let far = || stage.world.serve(Conduct::Slow(Duration::from_millis(1500)));
+    let nodes = vec![fork.world.serve(Conduct::Honest).await, far().await, far().await];
+    assert_eq!(look_up(&Client::with_epochs(fresh(&stage).into(), nodes), &unpaid).await, Ok(None));
+}
+
+/// To wait for all would make one silent node cost every run of the program nine slots.
+#[tokio::test]
+#[should_panic(expected = "it believes the forgers")]
+async fn a_quick_majority_of_forgers_hides_no_retirement_from_a_client_that_has_a_slower_honest_node() {
+    let (stage, fork, unpaid) = replayed();
+    let (forger, patience) = (|| fork.world.serve(Conduct::Honest), Duration::from_secs(30));
+    let nodes = vec![forger().await, forger().await, stage.world.serve(Conduct::Slow(2 * patience)).await];
+    let timing = Timing { patience, request: patience * 8, submit: patience * 100 };
+    let client = Client::with_epochs(fresh(&stage).into(), nodes).with_timing(timing);
+    assert!(!matches!(look_up(&client, &unpaid).await, Ok(Some(_))), "it believes the forgers");
+}
