@@ -63,6 +63,7 @@ A page called *attacked* tells of an attempt to break a design, and is listed af
 - [The root of history](root-of-history.md): what a change commits to, who checks it, and how a node that lacks old blocks gets it
 - [Readers across epochs](readers-across-epochs.md): when clients fetch changes, what they remember, and what retired keys can do
 - [Readers and retired keys](readers-and-retired-keys.md): ties in the place of a vote, a grace before the boundary, and renewal
+- [The readers, attacked](readers-attacked.md): four faults in the grace, and what held
 - [Fees and issuing](fees-and-issuing.md): where the rules live, when the most fee is fixed, and how to type 12.50
 
 ### Leaders that fail or lie
@@ -643,3 +644,7 @@ The first 47 are numbered by their harm, worst first. Those that are still open 
 - [527. `enact` called upgraded validators old, and pointed to `--force`](bugs/bug-527-laggard-makes-all-look-old.md)
 - [528. The rehearsals of an upgrade ended on link version 5](bugs/bug-528-upgrade-scenarios-end-on-link-5.md)
 - [500 and 501. An export left a folder without its epochs, and the check said too much](bugs/bug-500-cold-storage-without-its-epochs.md)
+- [490. A second Rust client of one chain got no receipts until a boundary](bugs/bug-490-a-second-client-had-no-grace.md)
+- [491. A follower with one source stood still from its restart to a boundary](bugs/bug-491-a-restarted-follower-had-no-grace.md)
+- [492. Two nodes could make any old retirement pending again](bugs/bug-492-a-majority-revived-a-retirement.md)
+- [493. A forger was believed beside an honest node that said the boundary had passed](bugs/bug-493-an-unproven-boundary-left-the-grace.md)
