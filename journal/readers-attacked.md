@@ -10,7 +10,9 @@ Renewal by headers is quadratic for a file of many receipts: a statement of 2 MB
 ## What held
 
 - Through the change: `transfer` with one node, kept epochs, a trusted hash, a file and two nodes, a silent node and `--till`; `pay`; Python and TypeScript. Both watches had every payment of the statement, over 5,600.
-- With kept epochs or a trusted hash, no forged receipt or statement passed, from one forger or two. Offline, the forged receipt, statement, block and slot gave status 5. The forger had no snapshot yet when the program asked, so only TypeScript met a forged balance.
+- With kept epochs or a trusted hash, no forged receipt, balance or statement passed, from one forger or two. Offline, those and a forged block and slot gave status 5.
+- A committee that only two changes together retire: its true receipt was renewed, and its forged one refused.
+- New readers and followers beside validators of 0.3.0. `renew` on files with a byte order mark, in UTF-16, cut short or altered.
 - True receipts were renewed at validators that had dropped the block, and at followers that keep all, keep few or began at a snapshot. They were renewed again after a second retirement. A forged one was called forged.
 - A follower whose source gives paths for certificates restarts, and serves true receipts.
 
