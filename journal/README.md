@@ -644,6 +644,7 @@ The first 47 are numbered by their harm, worst first. Those that are still open 
 - [527. `enact` called upgraded validators old, and pointed to `--force`](bugs/bug-527-laggard-makes-all-look-old.md)
 - [528. The rehearsals of an upgrade ended on link version 5](bugs/bug-528-upgrade-scenarios-end-on-link-5.md)
 - [500 and 501. An export left a folder without its epochs, and the check said too much](bugs/bug-500-cold-storage-without-its-epochs.md)
+- [502. A brief false jump after a boot misdated blocks for two more minutes](bugs/bug-502-false-jump-after-a-boot.md)
 - [490. A second Rust client of one chain got no receipts until a boundary](bugs/bug-490-a-second-client-had-no-grace.md)
 - [491. A follower with one source stood still from its restart to a boundary](bugs/bug-491-a-restarted-follower-had-no-grace.md)
 - [492. Two nodes could make any old retirement pending again](bugs/bug-492-a-majority-revived-a-retirement.md)

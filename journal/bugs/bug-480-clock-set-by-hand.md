@@ -8,7 +8,7 @@
 
 **The fix.** The uptime tells which is likelier. In the first ten minutes after a boot, a jump ahead is believed at once, unless the kernel has called the clock synchronized. Protocol 1 is unchanged, for its time never leaps back.
 
-**What it costs.** It narrows promise D119. If half the stake has just booted, has no synchronized clock, and takes a false jump ahead together, blocks are dated late until the clocks return. The return is believed at once, unless the time has leapt meanwhile. Then it takes two minutes and a leap back.
+**What it costs.** It narrows promise D119. If half the stake has just booted, has no synchronized clock, and takes a false jump ahead together, blocks are dated late until the clocks return. A return within two minutes is believed at once, since [502](bug-502-false-jump-after-a-boot.md).
 A clock that is set by hand more than ten minutes after the boot is still doubted for two minutes. It has then been wrong for ten.
 
 **A wrong guess** was that the old rules would believe that return. The chain steps ahead with the false clocks, so after ten seconds the true time no longer fitted it, and the two minutes of doubt would have let the time leap. Now a return to the last setting that the chain agreed with is believed from either side.

@@ -67,6 +67,8 @@ pub(crate) struct Clock {
     doubted: Option<(Setting, Duration)>,
     /// The last setting that the chain has agreed with. Until there is one, a jump most likely sets it right, as after a boot.
     agreed: Option<Setting>,
+    /// Until this uptime the chain may only be following a jump that was believed because of a boot, so its agreement says nothing.
+    unproven_until: Duration,
     /// The chain's time at the last reading.
     chain_ms: Option<UnixMs>,
     /// Only where the chain's time cannot leap back.
@@ -83,6 +85,7 @@ impl Clock {
             believed: None,
             doubted: None,
             agreed: None,
+            unproven_until: Duration::ZERO,
             chain_ms: None,
             ceiling,
             was_synchronized: false,
@@ -134,13 +137,17 @@ impl Clock {
                 let makes_up_for_outage =
                     setting > believed && uptime < JUST_BOOTED && !self.was_synchronized;
                 let is_return = (believed.min(agreed - WAVER_MS)..=agreed + WAVER_MS).contains(&setting);
-                is_borne_out || makes_up_for_outage || is_return || lasted >= DOUBT
+                let needs_no_excuse = is_borne_out || is_return || lasted >= DOUBT;
+                if makes_up_for_outage && !needs_no_excuse && setting > believed + WAVER_MS {
+                    self.unproven_until = uptime + DOUBT;
+                }
+                needs_no_excuse || makes_up_for_outage
             }
         };
         if is_believed {
             let chain_agrees = ahead_ms.abs() <= NEAR_MS;
             believed = setting;
-            if chain_agrees && has_moved {
+            if chain_agrees && has_moved && uptime >= self.unproven_until {
                 self.agreed = Some(setting);
             }
             if let Some(ceiling) = &mut self.ceiling {

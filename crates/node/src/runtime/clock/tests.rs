@@ -138,6 +138,17 @@ fn a_false_jump_ahead_after_a_boot_is_given_up_as_soon_as_the_clock_returns() {
     assert_eq!(errors_since_boot([(0, 0, 0), (3, DAY, 0), (60, DAY, 57), (61, 0, 57)]), [0, DAY, DAY, 0]);
 }
 
+#[test]
+fn a_brief_false_jump_after_a_boot_is_given_up_at_once_though_the_chain_has_followed_it() {
+    for jump in [15, DAY] {
+        let looks = [(0, 0, 0), (3, jump, 0), (60, jump, jump), (122, jump, jump), (123, 0, jump)];
+        assert_eq!(errors_since_boot(looks), [0, jump, jump, jump, 0]);
+        // After two minutes it is the setting to keep.
+        let looks = [(0, 0, 0), (3, jump, 0), (123, jump, jump), (124, 0, jump)];
+        assert_eq!(errors_since_boot(looks), [0, jump, jump, jump]);
+    }
+}
+
 mod under_protocol_1 {
     use std::fs;
 
