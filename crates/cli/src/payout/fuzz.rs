@@ -31,7 +31,7 @@ pub fn fuzz(bytes: &[u8], folder: &Path, chain: &Chain) -> bool {
     });
     let Ok(Some(plan)) = Journal::plan_in(folder, &order()) else { return false };
     let Ok(journal) = Journal::read(folder, plan, ROWS) else { return false };
-    assert!(journal.searched(chain) >= plan.begun);
+    assert!(journal.searched(chain) >= plan.searched(chain));
     let is_any_paid = journal.states().iter().any(|it| matches!(it, State::Paid { .. }));
     assert_eq!(journal.check_receipts().is_err(), is_any_paid, "it has no receipts");
     true
