@@ -6,7 +6,7 @@ use foldhash::HashMap;
 use rayon::prelude::*;
 
 use super::Case;
-use crate::format::{BlockId, Claim, Evidence, Finality, Signers, Vote};
+use crate::format::{BlockId, Claim, Evidence, Finality, Signers, Vote, epoch_of};
 use crate::record::{Answer, Event, Line, Purpose};
 use crate::report::Rule;
 
@@ -104,9 +104,16 @@ fn check_one_round_is_kept(case: &Case) {
             at_us + timeline.limit_us < request.sent_us
                 && restart.is_none_or(|(restart_us, _)| restart_us < at_us)
         });
-        // A path takes the place of a retired committee's certificates.
+        // A path takes the place only of a retired committee's certificates.
+        let (committee, later) = (record.epochs.committee(block.slot), epoch_of(block.slot) + 1);
+        let has_retired =
+            || record.epochs.known.iter().skip(later).any(|it| committee.may_be_retired_by(&it.committee));
         let kept = proof.descendants.is_empty()
-            && matches!(proof.finality, Finality::OneRound(_) | Finality::History(_));
+            && match proof.finality {
+                Finality::OneRound(_) => true,
+                Finality::TwoRounds { .. } => false,
+                Finality::History(_) => has_retired(),
+            };
         if held && !kept && record.is_honest(request.validator) {
             findings.violate(
                 Rule::OneRound,

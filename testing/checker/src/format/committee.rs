@@ -76,6 +76,17 @@ impl Committee {
         counted.fold(0, |sum, (_, validator)| validator.stake.saturating_add(sum))
     }
 
+    /// No retirement is possible unless keys with 40% of the stake have a smaller share of the `later` committee's.
+    pub(crate) fn may_be_retired_by(&self, later: &Committee) -> bool {
+        let has_lost = |id: usize| {
+            let key = self.validators[&id].entry.vote_key;
+            let kept = later.validators.values().find(|it| it.entry.vote_key == key).map_or(0, |it| it.stake);
+            u128::from(kept) * u128::from(self.total_stake())
+                < u128::from(self.stake(id)) * u128::from(later.total_stake())
+        };
+        self.reaches(self.stake_of(has_lost), 40)
+    }
+
     pub(crate) fn total_stake(&self) -> u64 {
         self.stake_of(|_| true)
     }
