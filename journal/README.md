@@ -60,6 +60,7 @@ A page called *attacked* tells of an attempt to break a design, and is listed af
 - [The frame of protocol 3](protocol-3.md): one `Rules` for each epoch, a version of proofs, and who is ready
 - [Changing the committee on real processes](changing-the-committee.md): the commands, links that follow epochs, and what playing the operator found
 - [One door for every block](the-one-door.md): what ties a retired committee's blocks to the present, on each way into a validator
+- [The one door, attacked](the-one-door-attacked.md): three ways to keep a validator from knowing of a retirement, and what held
 - [The root of history](root-of-history.md): what a change commits to, who checks it, and how a node that lacks old blocks gets it
 - [Readers across epochs](readers-across-epochs.md): when clients fetch changes, what they remember, and what retired keys can do
 - [Readers and retired keys](readers-and-retired-keys.md): ties in the place of a vote, a grace before the boundary, and renewal
@@ -649,3 +650,7 @@ The first 47 are numbered by their harm, worst first. Those that are still open 
 - [491. A follower with one source stood still from its restart to a boundary](bugs/bug-491-a-restarted-follower-had-no-grace.md)
 - [492. Two nodes could make any old retirement pending again](bugs/bug-492-a-majority-revived-a-retirement.md)
 - [493. A forger was believed beside an honest node that said the boundary had passed](bugs/bug-493-an-unproven-boundary-left-the-grace.md)
+- [535. A newcomer ignored the trusted hash of its own epoch](bugs/bug-535-a-newcomers-trusted-hash.md)
+- [536. A forged snapshot with an early slot slipped past the door](bugs/bug-536-a-snapshot-with-an-early-slot.md)
+- [537. A forged change at one source silenced the honest ones](bugs/bug-537-a-rival-change-silences-the-sources.md)
+- [538. With a trusted hash that is set too soon, a sleeper can lack both words](bugs/bug-538-too-few-for-either-word.md)

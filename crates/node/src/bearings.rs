@@ -8,9 +8,9 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use anyhow::{Result, bail, ensure};
-use futures_util::future::join_all;
 use tidewater_chain::{Chain, EpochNumber, Hash, Outside, Recovered};
-use tidewater_client::{Epochs, Timing};
+use tidewater_client::Timing;
+use tidewater_validator::Halt;
 
 use crate::keepsakes::Keepsakes;
 use crate::{Config, sources};
@@ -25,15 +25,24 @@ pub(crate) struct Bearings {
     /// The same by the data folder, whose epochs may be false.
     noted: EpochNumber,
     is_absence_long: bool,
-    /// Why the sources were not believed. That stops only one that lacks its log, for a source may have retired keys too.
+    /// Why the sources were not believed. That stops one that lacks its log.
     conflict: Option<String>,
+    /// The folder's own changes do not settle it. Only then does it stop one with a log, for a source may have retired keys too.
+    is_conflict_open: bool,
 }
 
 impl Bearings {
     /// Gives `chain` the epochs that the machine remembers.
     pub(crate) fn take(chain: &Arc<Chain>, config: &Config, kept: &Keepsakes) -> Result<Self> {
         let noted = kept.noted_in_folder().and_then(|hash| number_of(chain, hash)).unwrap_or(0);
-        let mut it = Self { chain: chain.clone(), begun: 0, noted, is_absence_long: false, conflict: None };
+        let mut it = Self {
+            chain: chain.clone(),
+            begun: 0,
+            noted,
+            is_absence_long: false,
+            conflict: None,
+            is_conflict_open: false,
+        };
         let remembered = kept.recall();
         if config.trusted_hash.is_none_or(|hash| number_of(&remembered, hash).is_some()) {
             ensure!(
@@ -59,72 +68,58 @@ impl Bearings {
         let is_quick = absence < delay && !is_empty;
         let patience =
             if is_quick { self.chain.slot_time() } else { Timing::of(&self.chain).objection_wait() };
-        self.ask(config, patience)
+        self.conflict = self.ask(config, self.begun, patience)?;
+        // A rival of a change that our folder has must not hide the later ones.
+        self.is_conflict_open = self.conflict.is_some()
+            && self.ask(config, self.chain.latest_epoch().number, patience)?.is_some();
+        Ok(())
     }
 
-    /// What the validator is to know beside its `log`. Its key was `admitted` to that epoch.
-    pub(crate) fn conclude(
-        self,
-        config: &Config,
-        absence: Duration,
-        (log, admitted): (&Recovered, EpochNumber),
-    ) -> Result<Outside> {
+    /// What the validator is to know beside its `log`.
+    pub(crate) fn conclude(self, config: &Config, absence: Duration, log: &Recovered) -> Result<Outside> {
         let lacks_log = log.fence.is_none();
         // A newcomer's log has seen no more than an empty folder has.
         let has_seen_nothing =
             lacks_log || (log.finality.is_none() && log.votes.is_empty() && log.upgradable.is_empty());
         match self.conflict {
-            Some(conflict) if has_seen_nothing => bail!(conflict),
+            Some(conflict) if has_seen_nothing || self.is_conflict_open => bail!(conflict),
             Some(_) => tracing::warn!(
                 "a source has other changes of committee than the rest, or than this validator's log"
             ),
             None => {}
         }
-        // A newcomer has no vote before its epoch, and needs the leavers until that has begun.
-        let is_awaited =
-            |&hash: &Hash| lacks_log || number_of(&self.chain, hash).is_none_or(|it| it > admitted);
         let compares_histories = lacks_log && self.is_absence_long && config.trusted_hash.is_none();
         self.chain.on_begun(self.begun.max(self.noted));
         Ok(Outside {
             absence,
             has_sources: !config.sources.is_empty(),
-            trusted: config.trusted_hash.filter(is_awaited),
+            trusted: config.trusted_hash,
             compares_histories,
         })
     }
 
-    /// Waits for every source, for any one of them can prove the rest to be behind.
-    fn ask(&mut self, config: &Config, patience: Duration) -> Result<()> {
-        // Not our own chain, which may be a false one, and must not take a change that another source then contradicts.
-        let theirs = Arc::new(self.chain.at_genesis());
-        for epoch in self.chain.epochs().take(self.begun as usize + 1) {
-            theirs.add_epoch(epoch.clone())?;
-        }
-        let unreached = config.trusted_hash.filter(|&hash| number_of(&theirs, hash).is_none());
-        let epochs =
-            Arc::new(Epochs::new(theirs.clone()).trusting(unreached.or(Some(theirs.latest_epoch().hash))));
-        let answers =
-            config.endpoints()?.into_iter().map(|source| sources::begun_at(&epochs, source, patience));
+    /// Asks what has followed the `settled` epoch. If the sources are not believed, it says why.
+    fn ask(&mut self, config: &Config, settled: EpochNumber, patience: Duration) -> Result<Option<String>> {
+        let nodes = config.endpoints()?;
+        let survey = sources::survey((&self.chain, settled), config.trusted_hash, &nodes, patience);
         let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build()?;
         // The caller may be inside a runtime of its own.
-        let answers = std::thread::scope(|scope| scope.spawn(|| runtime.block_on(join_all(answers))).join());
-        let begun =
-            answers.unwrap_or_else(|panic| std::panic::resume_unwind(panic)).into_iter().flatten().max();
+        let answer = std::thread::scope(|scope| scope.spawn(|| runtime.block_on(survey)).join());
+        let (theirs, begun) = answer.unwrap_or_else(|panic| std::panic::resume_unwind(panic));
         // A name that is slow to resolve must not hold up the start.
         runtime.shutdown_background();
-        if let Some(rival) = epochs.rival() {
-            self.conflict = Some(format!(
+        Ok(if let Some(rival) = theirs.rival() {
+            Some(format!(
                 "the sources prove two different changes to epoch {}, so retired keys have forged one. Ask another operator for \
                  the present epoch's hash, and set `trusted_hash` in the config",
                 rival.change.epoch
-            ));
+            ))
         } else if self.adopt(&theirs) {
-            self.begun = self.begun.max(begun.unwrap_or(0));
+            self.begun = self.begun.max(begun);
+            None
         } else {
-            self.conflict =
-                Some(format!("the data folder has other changes of committee than the sources. {MISLED}"));
-        }
-        Ok(())
+            Some(format!("the data folder has other changes of committee than the sources. {MISLED}"))
+        })
     }
 
     /// Says whether the epochs of `other` fit ours.
@@ -141,10 +136,10 @@ fn dispute_file(config: &Config) -> PathBuf {
     config.data_dir.join("disputed")
 }
 
-/// Keeps a validator that has stopped for a dispute from starting again without sources. What it has taken by then may have
-/// unseated the peer that disagreed.
+/// Keeps a validator that has stopped for a dispute from starting again without a trusted hash. It may have taken the false
+/// change by then, and that may have unseated the peer that disagreed.
 pub(crate) fn note_dispute(config: &Config, error: &anyhow::Error) {
-    if let Some(halt @ tidewater_validator::Halt::Disputed(_)) = error.downcast_ref()
+    if let Some(halt @ (Halt::Disputed(_) | Halt::RivalChanges(..))) = error.downcast_ref()
         && let Err(error) = crate::files::create(&dispute_file(config), halt.to_string().as_bytes(), 0o644)
     {
         tracing::warn!(%error, "cannot note the dispute in the data folder");
@@ -164,7 +159,7 @@ fn the_data_folder_remembers_through_a_reboot_that_an_epoch_has_begun() {
         chain.add_epoch(test.chain.latest_epoch().clone()).unwrap();
         let kept = Keepsakes::new(&chain, &validator_keys(0), anchors.path(), &config);
         let bearings = Bearings::take(&chain, &config, &kept).unwrap();
-        bearings.conclude(&config, Duration::ZERO, (&Recovered::default(), 0)).unwrap();
+        bearings.conclude(&config, Duration::ZERO, &Recovered::default()).unwrap();
         (chain, kept, anchors)
     };
     for (is_sure, remembered) in [(false, 0), (true, 1)] {

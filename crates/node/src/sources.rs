@@ -7,9 +7,9 @@ use std::time::Duration;
 
 use anyhow::Result;
 use futures_util::future::join_all;
-use tidewater_chain::{Chain, EpochError, EpochNumber, ProposalError, ValidatorId, VoteKey};
+use tidewater_chain::{Chain, EpochError, EpochNumber, Hash, ProposalError, Slot, ValidatorId, VoteKey};
 use tidewater_client::{Client, Endpoint, Epochs, Error, Fault, Timing, within};
-use tidewater_validator::Halt;
+use tidewater_validator::{Halt, rivalry};
 use tokio::time::{sleep, timeout};
 
 use crate::Config;
@@ -21,6 +21,9 @@ pub(crate) struct Sources {
     client: Client,
     epochs: Arc<Epochs>,
     nodes: Vec<Endpoint>,
+    trusted: Option<Hash>,
+    /// The latest epoch that was known at the start.
+    settled: EpochNumber,
 }
 
 impl Sources {
@@ -28,7 +31,14 @@ impl Sources {
         chain.outlive_rivals();
         let unreached = config.trusted_hash.filter(|&hash| chain.epochs().all(|it| it.hash != hash));
         let (epochs, nodes) = (Arc::new(Epochs::new(chain.clone()).trusting(unreached)), config.endpoints()?);
-        Ok(Self { client: Client::with_epochs(epochs.clone(), nodes.clone()), epochs, nodes })
+        let (trusted, settled) = (config.trusted_hash, chain.latest_epoch().number);
+        Ok(Self {
+            client: Client::with_epochs(epochs.clone(), nodes.clone()),
+            epochs,
+            nodes,
+            trusted,
+            settled,
+        })
     }
 
     /// Blocks until an epoch has `key`, and gives its index. Tells `report` each new reason to wait.
@@ -73,27 +83,42 @@ impl Sources {
         }
     }
 
-    /// Never returns. Asks again and again for as long as the validator `is_lost`, and otherwise now and then, for it may be
-    /// healthy on a false chain.
-    pub(crate) async fn watch(&self, is_lost: impl AsyncFn() -> bool) {
+    /// Asks again and again for as long as the validator `is_lost`, and otherwise now and then, for it may be healthy on a false
+    /// chain. Returns only if that must stop.
+    pub(crate) async fn watch(&self, is_lost: impl AsyncFn() -> bool, tip: impl Fn() -> Slot) -> Halt {
         let rounds = self.epochs.chain().activation_delay().div_ceil(4 * u64::from(POLL_SLOTS));
-        for round in (0..rounds).cycle() {
-            if round == 0 || is_lost().await {
-                self.survey().await;
+        let mut round = 0;
+        loop {
+            if (round == 0 || is_lost().await)
+                && let Err(halt) = self.survey(tip()).await
+            {
+                return halt;
             }
+            round = (round + 1) % rounds;
             sleep(self.interval()).await;
         }
     }
 
-    /// Asks them all, and tells the chain of the latest epoch that any proves to have begun.
-    pub(crate) async fn survey(&self) {
+    /// Asks them all, and tells the chain what they prove. It fails on rivals of a change that the ledger's `tip` has not passed.
+    pub(crate) async fn survey(&self, tip: Slot) -> Result<(), Halt> {
+        if self.nodes.is_empty() {
+            return Ok(());
+        }
         let chain = self.epochs.chain();
-        let ask = |source| begun_at(&self.epochs, source, Timing::of(chain).objection_wait());
-        join_all(self.nodes.iter().cloned().map(ask))
-            .await
-            .into_iter()
-            .flatten()
-            .for_each(|it| chain.on_begun(it));
+        let (settled, patience) =
+            (self.settled.max(chain.epoch_at(tip).number), Timing::of(chain).objection_wait());
+        let (theirs, begun) = survey((chain, settled), self.trusted, &self.nodes, patience).await;
+        let rival = theirs.rival().map(|it| (it.change.epoch, it.change.hash(&chain.id())));
+        if let Some(halt) = rival.and_then(|(number, hash)| rivalry(&theirs, number, hash)) {
+            return Err(halt);
+        }
+        for epoch in theirs.epochs().skip(settled as usize + 1) {
+            if chain.add_epoch(epoch.clone()).is_err() {
+                return rivalry(chain, epoch.number, epoch.hash).map_or(Ok(()), Err);
+            }
+        }
+        chain.on_begun(begun);
+        Ok(())
     }
 
     /// Only the next change counts. Retired keys can prove a rival of a past one, and must not be able to stop us.
@@ -115,12 +140,27 @@ impl Sources {
     }
 }
 
-/// Gives `epochs` those that `source` has, and returns the latest that it proves to have begun. Each step has this `patience`.
-pub(crate) async fn begun_at(
-    epochs: &Arc<Epochs>,
-    source: Endpoint,
+/// What the `nodes` prove to follow our `settled` epoch, and the latest epoch that any proves to have begun. It waits for each, for
+/// any one can prove the rest to be behind. The chain is a new one, since ours must not take a change that another then contradicts.
+pub(crate) async fn survey(
+    (ours, settled): (&Chain, EpochNumber),
+    trusted: Option<Hash>,
+    nodes: &[Endpoint],
     patience: Duration,
-) -> Option<EpochNumber> {
+) -> (Arc<Chain>, EpochNumber) {
+    let theirs = Arc::new(ours.at_genesis());
+    for epoch in ours.epochs().take(settled as usize + 1) {
+        theirs.add_epoch(epoch.clone()).expect("our own epochs follow each other");
+    }
+    let unreached = trusted.filter(|&hash| theirs.epochs().all(|it| it.hash != hash));
+    let epochs =
+        Arc::new(Epochs::new(theirs.clone()).trusting(unreached.or(Some(theirs.latest_epoch().hash))));
+    let answers = join_all(nodes.iter().map(|source| begun_at(&epochs, source.clone(), patience))).await;
+    (theirs, answers.into_iter().flatten().max().unwrap_or(0))
+}
+
+/// Gives `epochs` those that `source` has, and returns the latest that it proves to have begun. Each step has this `patience`.
+async fn begun_at(epochs: &Arc<Epochs>, source: Endpoint, patience: Duration) -> Option<EpochNumber> {
     let (chain, client) = (epochs.chain(), Client::with_epochs(epochs.clone(), vec![source.clone()]));
     let height = timeout(patience, source.status()).await.ok()?.ok()?.height;
     // One that answers may have many changes to send.

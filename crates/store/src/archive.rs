@@ -64,6 +64,11 @@ impl Archive {
         self.reader.tip().height
     }
 
+    /// The slot of the last final block.
+    pub fn tip_slot(&self) -> Slot {
+        self.reader.tip().slot
+    }
+
     /// The height of the first block that is held, or that will be.
     pub fn first(&self) -> Height {
         self.ids.first()

@@ -421,7 +421,7 @@ impl Boundary {
 }
 
 /// Why we must stop, if a change with this `hash` is proven and we know of another to that `epoch`.
-pub(crate) fn rivalry(chain: &Chain, epoch: EpochNumber, hash: Hash) -> Option<Halt> {
+pub fn rivalry(chain: &Chain, epoch: EpochNumber, hash: Hash) -> Option<Halt> {
     let ours = chain.epoch(epoch.into())?.hash;
     (ours != hash).then_some(Halt::RivalChanges(epoch, [ours, hash]))
 }

@@ -75,9 +75,7 @@ impl Validator {
 
     /// Says whether what `peer` has shown us is worth checking.
     pub(super) fn hear_word(&mut self, peer: ValidatorId, statement: Statement) -> bool {
-        if statement.slot > self.cx.tip_slot {
-            self.door.on_news(&mut self.cx, self.tip_since);
-        }
+        self.door.on_news(&mut self.cx, self.tip_since);
         self.door.on_word(&self.cx, peer, statement)
     }
 
@@ -88,7 +86,7 @@ impl Validator {
             for (block, finality) in self.blocks.executor.forget_untied(&self.cx) {
                 self.door.keep_waiting(block, finality);
             }
-            self.snapshots.forget_untied(&self.cx);
+            self.snapshots.forget_untied(&self.cx, self.blocks.ledger().tip().height);
             // A trusted hash was set too soon.
             if before > self.cx.chain.begun().number {
                 self.take_up_certificates();

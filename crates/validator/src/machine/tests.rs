@@ -201,3 +201,48 @@ fn a_validator_that_has_long_heard_nobody_takes_no_block_until_its_sources_have_
     let [ours, theirs] = run(&mut cluster);
     assert!(ours + 1 >= theirs, "{ours} and {theirs}");
 }
+
+/// Retired keys can sign any header. This one is far above the tip by its height, and below it by its slot.
+fn offer_a_forged_snapshot(cluster: &mut Cluster) {
+    let (test, header) = (&cluster.test, Header { height: 1_000, ..cluster.finals[0][0] });
+    let manifest = tidewater_chain::Manifest { header, pages: 1, root: tidewater_chain::Hash::ZERO };
+    let (digest, mut tally) = (manifest.digest(&test.chain.id()), tidewater_snapshot::Tally::default());
+    for id in 0..5 {
+        let signature = test.signer(id).attest(header.slot, &digest);
+        tally.add(id, tidewater_snapshot::Attestation { height: header.height, digest, signature });
+    }
+    let certificate = tally.poll(&test.chain, manifest).unwrap().certify(&*test.chain).unwrap();
+    let message = Message::Snapshot(tidewater_snapshot::Message::Certificate(Box::new(certificate)));
+    cluster.deliver(0, Event::Message { from: 1, message });
+}
+
+/// Ticks validator 0 a few times, and says whether it is then fetching a snapshot.
+fn fetches_a_snapshot(cluster: &mut Cluster) -> bool {
+    for _ in 0..20 {
+        cluster.now += Duration::from_millis(10);
+        cluster.deliver(0, Event::Tick);
+    }
+    cluster.validators[0].snapshots.arriving(&cluster.validators[0].cx).is_some()
+}
+
+#[test]
+fn a_snapshot_with_an_early_slot_is_given_up_when_its_signers_turn_out_to_have_retired() {
+    let mut cluster = Cluster::at_epoch(1);
+    cluster.first_blocks();
+    offer_a_forged_snapshot(&mut cluster);
+    assert!(fetches_a_snapshot(&mut cluster));
+    cluster.test.change(Vec::from_iter((1..5).map(|member| Change::SetStake { member, stake: 0 })));
+    cluster.test.chain.on_begun(2);
+    assert!(!fetches_a_snapshot(&mut cluster), "it goes on with the retired keys' snapshot");
+}
+
+#[test]
+fn a_validator_that_has_long_heard_nobody_takes_no_snapshot_until_its_sources_have_been_asked() {
+    let mut cluster = Cluster::at_epoch(1);
+    cluster.validators[0].door = Door::new(true);
+    cluster.first_blocks();
+    cluster.validators.truncate(1);
+    cluster.now += cluster.test.chain.long_absence();
+    offer_a_forged_snapshot(&mut cluster);
+    assert!(!fetches_a_snapshot(&mut cluster) && cluster.validators[0].door.awaits_survey());
+}

@@ -179,9 +179,9 @@ impl Snapshots {
         self.shelve(cx)
     }
 
-    /// Gives up any snapshot above our tip whose signers have retired.
-    pub(crate) fn forget_untied(&mut self, cx: &Context) {
-        let is_untied = |header: &Header| header.slot > cx.tip_slot && cx.is_retired(header.slot);
+    /// Gives up any snapshot above our `tip` whose signers have retired. A leap goes by the height, whatever slot they have given it.
+    pub(crate) fn forget_untied(&mut self, cx: &Context, tip: Height) {
+        let is_untied = |header: &Header| header.height > tip && cx.is_retired(header.slot);
         self.best.take_if(|it| is_untied(&it.manifest.header));
         self.joiner.abandon_if(is_untied);
     }

@@ -6,7 +6,7 @@ use crate::chain::Chain;
 use crate::common::eventually;
 
 /// The activation delay is then 48 blocks.
-const SHORT_DELAY: &str = "--replay-window 12";
+pub(super) const SHORT_DELAY: &str = "--replay-window 12";
 
 impl Chain {
     pub(super) fn founded(stakes: &[u64], more: u16, options: &str) -> Self {

@@ -1,5 +1,8 @@
 //! Retired keys begin the chain anew, to mislead a member that has lost its disk.
 
+use serde_json::Value;
+
+use super::operators::SHORT_DELAY;
 use crate::chain::Chain;
 use crate::common::eventually;
 
@@ -107,6 +110,26 @@ fn a_trusted_hash_guards_a_log_that_ends_before_the_boundary() {
     starts_and_stands(&mut chain);
 }
 
+/// It cannot tell the leaver from retired keys that replay the activation delay.
+#[test]
+fn a_trusted_hash_guards_a_newcomer_that_hears_only_the_leaver() {
+    let mut chain = Chain::founded(&[12, 1, 3], 1, "");
+    chain.enroll(3, "v3");
+    chain.propose("--remove v0 --admit 3.json=1", 0..4);
+    let hash = chain.folder.json(&chain.enactment())["hash"].clone();
+    chain.kill(1..3);
+    chain.set(3, &format!("trusted_hash = {hash}"));
+    chain.init(3..4);
+    chain.start(3..4);
+    eventually("it waits", || {
+        let status = chain.status(3);
+        assert!(status["height"].as_u64() <= Some(0), "it takes the leaver's blocks");
+        status["awaited_epoch"] == 1
+    });
+    chain.start(1..3);
+    chain.votes_in(1, 1..4);
+}
+
 /// The old epoch needs both founders, and the new one needs the newcomer.
 #[test]
 fn a_trusted_hash_that_is_set_too_soon_holds_up_no_validator_once_that_epochs_members_run() {
@@ -124,6 +147,24 @@ fn a_trusted_hash_that_is_set_too_soon_holds_up_no_validator_once_that_epochs_me
     chain.explains(1, &["`trusted_hash` is that of epoch 1"]);
     chain.start(2..3);
     chain.votes_in(0, 0..2);
+}
+
+/// A limit: the one who has seen the boundary may be the Byzantine member, and those who are down may have run the epoch with it.
+#[test]
+#[should_panic(expected = "it waits with 65% of the stake running")]
+fn a_trusted_hash_that_is_set_too_soon_holds_up_no_sleeper_that_the_epoch_needs() {
+    let mut chain = Chain::founded(&[70, 15, 15], 1, "");
+    chain.enroll(3, "v3");
+    chain.propose("--remove v0 --stake v1=50 --admit 3.json=35", 0..4);
+    let change = chain.folder.json(&chain.enactment());
+    chain.kill(VICTIM..HONEST);
+    eventually("the boundary", || chain.height(HONEST) >= change["boundary_height"].as_u64());
+    eventually("the end", || chain.folder.read("2.log").contains("a new epoch has begun"));
+    chain.set(VICTIM, &format!("trusted_hash = {}", change["hash"]));
+    chain.start(VICTIM..HONEST);
+    eventually("it has the hash", || chain.status(VICTIM)["awaited_epoch"] == 1 || chain.is_voting(VICTIM));
+    std::thread::sleep(std::time::Duration::from_secs(5));
+    assert!(chain.is_voting(VICTIM), "it waits with 65% of the stake running");
 }
 
 /// A limit: it reads and hears just what it would on a chain that those keys still ran.
@@ -177,6 +218,82 @@ fn a_new_machine_that_is_shown_two_histories_stops_until_a_trusted_hash_decides(
     chain.each(VICTIM..HONEST, "rm -r v#/data");
     chain.set(VICTIM, &format!("trusted_hash = '{hash}'"));
     waits_for_the_true_chain(chain, &hash);
+}
+
+/// The victim has its log, and has missed the true change. It is `away` from before that, while the retired key forges another.
+/// Both are at its sources, and it has no link to either. Also gives the true epoch's hash.
+fn sleep_through_rival_changes(away: impl Fn(&mut Chain)) -> (Chain, Value) {
+    let mut chain = Chain::prepare_with(&[12, 1, 3], 0, SHORT_DELAY);
+    let [liar, honest] = [RETIRED, HONEST].map(|id| chain.port(id));
+    chain.set(
+        VICTIM,
+        &format!("sources = ['127.0.0.1:{liar}', '127.0.0.1:{honest}']\nlink_versions = [5, 5]"),
+    );
+    chain.launch();
+    chain.goes_on();
+    away(&mut chain);
+    let victim = chain.running.remove(&VICTIM);
+    chain.propose("--remove v0", 0..3);
+    chain.enact();
+    chain.votes_in(1, [HONEST]);
+    let hash = chain.status(HONEST)["epoch_hash"].clone();
+    chain.kill(RETIRED..VICTIM);
+    chain.kill(HONEST..3);
+    [RETIRED, HONEST].into_iter().for_each(|id| chain.set(id, "link_versions = [4, 4]"));
+    chain.replace_machine(RETIRED);
+    chain.init(RETIRED..VICTIM);
+    chain.start(RETIRED..VICTIM);
+    chain.votes_in(0, [RETIRED]);
+    chain.propose("--remove v2", 0..2);
+    chain.enact();
+    chain.votes_in(1, [RETIRED]);
+    chain.start(HONEST..3);
+    chain.votes_in(1, [HONEST]);
+    chain.running.extend(victim.map(|it| (VICTIM, it)));
+    (chain, hash)
+}
+
+#[test]
+fn a_sleeper_whose_sources_prove_rival_changes_starts_only_with_a_trusted_hash() {
+    let (mut chain, hash) = sleep_through_rival_changes(|chain| chain.kill(VICTIM..HONEST));
+    stops_for(&mut chain, "the sources prove two different changes");
+    chain.kill(RETIRED..VICTIM);
+    chain.each(VICTIM..HONEST, "sed -i /^link_versions/d v#/validator.toml");
+    chain.set(VICTIM, &format!("trusted_hash = {hash}"));
+    chain.start(VICTIM..HONEST);
+    chain.votes_in(1, [VICTIM, HONEST]);
+    assert_eq!(chain.status(VICTIM)["epoch_hash"], hash);
+}
+
+#[test]
+fn a_running_sleeper_whose_sources_prove_rival_changes_stops_and_stays_down() {
+    let (mut chain, _) = sleep_through_rival_changes(|chain| chain.freeze(VICTIM));
+    chain.signal(VICTIM, rustix::process::Signal::CONT);
+    eventually("it stops", || chain.running.get_mut(&VICTIM).unwrap().0.try_wait().unwrap().is_some());
+    assert!(chain.folder.read("1.log").contains("two different changes to epoch 1"));
+    stops_for(&mut chain, "an earlier start has stopped");
+}
+
+#[test]
+fn a_rival_of_a_change_that_a_validator_has_followed_neither_stops_it_nor_hides_a_later_epoch() {
+    let (mut chain, hash) = sleep_through_rival_changes(|chain| chain.kill(VICTIM..HONEST));
+    chain.freeze(RETIRED);
+    chain.each(VICTIM..HONEST, "sed -i /^link_versions/d v#/validator.toml");
+    chain.start(VICTIM..HONEST);
+    let forger = chain.running.remove(&RETIRED).unwrap();
+    chain.votes_in(1, [VICTIM, HONEST]);
+    assert_eq!(chain.status(VICTIM)["epoch_hash"], hash);
+    chain.kill(VICTIM..HONEST);
+    chain.reboot(VICTIM..HONEST);
+    chain.propose("--stake v2=4", 1..3);
+    chain.enact();
+    chain.votes_in(2, [HONEST]);
+    chain.running.insert(RETIRED, forger);
+    chain.signal(RETIRED, rustix::process::Signal::CONT);
+    chain.set(VICTIM, "link_versions = [5, 5]");
+    chain.start(VICTIM..HONEST);
+    let present = chain.status(HONEST)["epoch_hash"].clone();
+    eventually("it notes epoch 2", || chain.folder.read("v1/data/begun").trim() == present);
 }
 
 #[test]
