@@ -31,8 +31,8 @@ export interface Conduct {
   balance?: BalanceProof;
 }
 
-/** Its block at `paidAt` holds `transfer`. */
-export function replaced(protocol: number, paidAt: number, dateMs = 0) {
+/** Its block at `paidAt` holds `transfer`. An old date alone refuses a grace, and would hide every other check of one. */
+export function replaced(protocol: number, paidAt: number, dateMs = Date.now() - 60_000) {
   const genesis = { ...vectors.genesis, protocol, parameters: { ...vectors.genesis.parameters, replay_window: 128 } };
   const [chain, payer] = [new Chain(genesis), new Account(vectors.keys.account_seed)];
   const pay = (amount: number) =>

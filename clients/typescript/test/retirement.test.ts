@@ -183,7 +183,7 @@ test("leavers that are quick and in the majority do not keep a slower node from 
 });
 
 test("payments go on while a change is pending, and their receipts can be renewed after its boundary", async (context) => {
-  const world = replaced(3, ANNOUNCED_AT + 10, Date.now() - 60_000);
+  const world = WORLDS["between an announcement and its boundary"];
   const conduct: Conduct = { height: ANNOUNCED_AT + 20 };
   for (const [chain, conducts] of [
     [world.fresh(), [conduct, busy]],
@@ -200,14 +200,14 @@ test("payments go on while a change is pending, and their receipts can be renewe
 });
 
 test("nodes that have never heard of a change do not make it pending", async (context) => {
-  const [world, stale] = [replaced(3, ANNOUNCED_AT + 10, Date.now() - 60_000), { height: 30, tells: false }];
+  const [world, stale] = [WORLDS["between an announcement and its boundary"], { height: 30, tells: false }];
   const { forged } = world;
   const [client, signal] = await strict(context, world, world.knowing(), [{ forged }, stale, stale]);
   await assert.rejects(client.submit(forged.transfer, signal), { code: "untied" });
 });
 
 test("no majority of nodes makes a retirement pending that was announced long ago", async (context) => {
-  const world = WORLDS["between an announcement and its boundary"];
+  const world = replaced(3, ANNOUNCED_AT + 10, 0);
   const leaver = { forged: world.forged, tells: true };
   const [client, signal] = await strict(context, world, world.knowing(), [leaver, leaver]);
   await assert.rejects(client.submit(world.forged.transfer, signal), { code: "untied" });
