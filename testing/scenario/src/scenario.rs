@@ -363,7 +363,7 @@ pub struct Flags {
     /// Decides keys, load and who fails [default: 1]
     #[arg(long, value_name = "N")]
     pub seed: Option<u64>,
-    /// The version of the chain's rules, which also changes who leads when [default: 2]
+    /// The version of the chain's rules, which also changes who leads when [default: 3]
     #[arg(long, value_name = "VERSION")]
     pub protocol: Option<u16>,
     /// Kills up to this share of the stake, a third of the way in
