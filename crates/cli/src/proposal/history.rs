@@ -1,6 +1,6 @@
 //! Whether validators can work out the root of history, which every change needs from protocol 3 on.
 
-use anyhow::{Result, bail};
+use anyhow::{Result, ensure};
 use futures_util::future::join_all;
 use tidewater_api::Status;
 use tidewater_chain::{Chain, Preview, quorum};
@@ -20,22 +20,27 @@ pub(super) async fn check(
         return Ok(());
     }
     let statuses = join_all(nodes.iter().map(|it| within(Timing::of(chain).request, it.status()))).await;
-    let (lacking, whole): (Vec<Status>, _) = statuses.into_iter().flatten().partition(|it| it.lacks_history);
-    if lacking.is_empty() {
-        return Ok(());
-    }
-    let gathering = format!(
-        "Still gathering the history of blocks: {}. Under protocol 3 a change waits until 20% of the stake has it.",
-        list(lacking.iter().map(|it| format!("{:?}", it.name)), "")
+    let statuses = Vec::from_iter(statuses.into_iter().flatten());
+    let names = |is_named: fn(&Status) -> bool| {
+        let named = Vec::from_iter(statuses.iter().filter(|it| is_named(it)));
+        list(named.iter().map(|it| format!("{:?}", it.name)), "")
+    };
+    let has_history = |&id: &_| statuses.iter().any(|it| it.validator == Some(id) && !it.lacks_history);
+    let held = coming.ids().filter(has_history).map(|id| coming.stake(id)).sum();
+    // One that has the history may be the only one, if the blocks have been lost since.
+    let doubtful = names(|it| it.lacks_history || it.lacking.is_some_and(|it| it.stuck > 0));
+    let is_upgrade = !chain.latest_epoch().rules.commits_to_history();
+    ensure!(
+        is_forced || !is_upgrade || doubtful.is_empty() || coming.reaches(held, quorum::SOME_HONEST),
+        "if old blocks are lost, the committee could never change after this upgrade, and these lack some: {doubtful}. Wait \
+         until they have them, or name validators with 20% of the stake that have the history with --api. If `tidewater status` \
+         says that blocks are lost, run `tidewater restore` first"
     );
-    let holders = coming.ids().filter(|&id| whole.iter().any(|it| it.validator == Some(id)));
-    let is_enough = coming.reaches(holders.map(|id| coming.stake(id)).sum(), quorum::SOME_HONEST);
-    if !is_enough && !is_forced && !chain.latest_epoch().rules.commits_to_history() {
-        bail!(
-            "if old blocks are lost, the committee could never change after this upgrade. {gathering} Wait for that, \
-             or name those who have it with --api. If `tidewater status` says that blocks are lost, run `tidewater restore` first"
-        );
+    let gathering = names(|it| it.lacks_history);
+    if !gathering.is_empty() {
+        out.waiting(&format!(
+            "Still gathering the history of blocks: {gathering}. Under protocol 3 a change waits until 20% of the stake has it."
+        ));
     }
-    out.waiting(&gathering);
     Ok(())
 }

@@ -107,23 +107,30 @@ fn an_old_receipt_is_renewed_by_nodes_that_joined_from_snapshots_after_all_its_k
 
 #[test]
 fn a_chain_whose_validators_have_lost_old_headers_is_not_moved_to_protocol_3_until_they_are_restored() {
-    let mut chain = Chain::founded(&[1, 1, 1], 1, "--protocol 2");
-    let _follower = chain.follow(3, "");
-    eventually("a snapshot that is far on", || chain.height(0) > Some(150));
-    for id in chain.all() {
+    let mut chain = Chain::prepare_with(&[16, 28, 28, 28], 1, "--replay-window 12 --protocol 2");
+    chain.keep_few_blocks(0);
+    chain.launch();
+    let _follower = chain.follow(4, "");
+    eventually("the smallest keeps only its tree", || chain.metric(0, "first_whole_height") > 100.);
+    for id in 1..4 {
         chain.kill(id..id + 1);
         chain.replace_machine(id);
         chain.start(id..id + 1);
         chain.votes_in(0, chain.all());
     }
     chain.kill(chain.all());
-    chain.each(chain.all(), "rm -r v#/data/shares v#/data/history");
+    chain.each(chain.all(), "rm -r v#/data/shares");
+    chain.each(1..4, "rm v#/data/history");
     chain.start(chain.all());
     chain.votes_in(0, chain.all());
 
     chain.propose("--protocol 3", chain.all());
-    chain.folder.fails(&chain.enactment(), &["could never change", "\"v0\"", "restore"]);
-    chain.folder.ok(&Chain::on(0, &format!("restore --from 127.0.0.1:{}", chain.port(3))));
-    eventually("one has the history", || chain.status(0)["lacks_history"] == false);
+    chain.folder.fails(&chain.enactment(), &["could never change", "\"v1\"", "restore"]);
+    eventually("it misses the blocks", || chain.status(0)["lacking"]["stuck"].as_u64() > Some(0));
+    assert_eq!(chain.status(0)["lacks_history"], false);
+    let alone = format!("enact proposal.json approvals --api 127.0.0.1:{}", chain.port(0));
+    chain.folder.fails(&alone, &["could never change", "\"v0\"", "restore"]);
+    chain.folder.ok(&Chain::on(1, &format!("restore --from 127.0.0.1:{}", chain.port(4))));
+    eventually("another has the history", || chain.status(1)["lacks_history"] == false);
     chain.enact();
 }
