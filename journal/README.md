@@ -62,6 +62,7 @@ A page called *attacked* tells of an attempt to break a design, and is listed af
 - [One door for every block](the-one-door.md): what ties a retired committee's blocks to the present, on each way into a validator
 - [The one door, attacked](the-one-door-attacked.md): three ways to keep a validator from knowing of a retirement, and what held
 - [The root of history](root-of-history.md): what a change commits to, who checks it, and how a node that lacks old blocks gets it
+- [Protocol 3 and the root of history, attacked](protocol-3-attacked.md): an upgrade that could be the last change, and what held
 - [Readers across epochs](readers-across-epochs.md): when clients fetch changes, what they remember, and what retired keys can do
 - [Readers and retired keys](readers-and-retired-keys.md): ties in the place of a vote, a grace before the boundary, and renewal
 - [The readers, attacked](readers-attacked.md): four faults in the grace, and what held
