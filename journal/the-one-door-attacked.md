@@ -6,8 +6,9 @@ A model that tested the validator's side of [the one door](the-one-door.md), and
 
 ## What held
 
-- The four attacks of bugs 420 to 423, and their controls.
-- Two sleepers through two whole retirements, and through three small changes that add up to one, on protocol 2. The old keys and one member forged a chain, honest peers were cut off, a source was dead, and both were killed meanwhile. They leapt, remade their shares and served the true old headers.
+- The four attacks of bugs 420 to 423, and their controls. The three on validators held on protocol 2 too.
+- 240 new seeds of the simulator with retired keys, half of them on protocol 3. With the word's threshold halved, four of the seven aimed attacks fail, as they should.
+- Two sleepers through two whole retirements, and through three small changes that add up to one, on protocol 2. The old keys and one member forged a chain, honest peers were cut off, a source was dead, and both were killed fourteen times meanwhile. They leapt, remade their shares and served the true old headers.
 - The same sleepers with most of the new stake, so that the chain waited for them, also beside three validators of 0.3.0. The leavers were released.
 - A whole committee replaced, with the coming hash at every newcomer, and three kills of all at the boundary.
 - A volume that is lost for good, whose headers a validator asks for without end. Four validators used 8% more processor time and datagrams than with none lost, which includes their own search for it.
