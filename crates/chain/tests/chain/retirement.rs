@@ -130,3 +130,20 @@ fn a_change_keeps_its_root_of_history_in_bytes_and_in_json() {
         change
     );
 }
+
+/// A notarized block can still be skipped. Its honest votes are public, and one key that has left since completes 80%.
+#[test]
+#[should_panic(expected = "a skipped block passes as final")]
+fn one_leaked_key_cannot_make_the_honest_votes_for_a_skipped_block_a_proof() {
+    let test = TestChain::new(&[100; 5]);
+    let skipped = Block::seal(&test.chain.id(), 1, &Header::GENESIS, 1, Body::default());
+    let (honest, leaked) = ([0, 1, 2], 4);
+    let certificate = test.certificate(Claim::FastFinal(skipped.id()), &[&honest[..], &[leaked]].concat());
+    test.chain.on_begun(test.change([vec![UPGRADE], set_stakes(&[(leaked.into(), 0)])].concat()).number);
+    let proof = FinalityProof {
+        header: *skipped.header(),
+        descendants: Vec::new(),
+        finality: Finality::OneRound(certificate),
+    };
+    assert!(proof.verify(&*test.chain).is_err(), "a skipped block passes as final");
+}
