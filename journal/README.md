@@ -304,6 +304,7 @@ A page called *attacked* tells of an attempt to break a design, and is listed af
 - [1,200 real validators, after the redesign](twelve-hundred.md): 41,000 a second of 48,000, and why
 - [1,200 real validators, on 0.2.0](twelve-hundred-on-0.2.0.md): without AVX-512, the leader's threads run out first, and then the processor
 - [Uneven machines in a forecast](uneven-machines.md): the collapse of 0.3.0 among 1,200, and the model that shows it
+- [A slow validator should cost no more than a dead one](slow-validators.md): the causes, the remedies and a design; *not built yet*
 
 ## Patches that were set aside
 
@@ -317,6 +318,9 @@ The page that links to each says what it gained, and why it was not taken.
 - [`slow-cadence`](patches/slow-cadence.patch): a slower cadence on crowded machines
 - [`fewer-datagrams`](patches/fewer-datagrams.patch): variants that send fewer datagrams
 - [`fewer-timers-and-jobs`](patches/fewer-timers-and-jobs.patch): fewer timers and jobs for small slices
+- [`trailing-validators`](patches/trailing-validators.patch): routing around validators that trail, and the switches that found the causes
+- [`one-rate`](patches/one-rate.patch): an assured block and a ramp, in place of urgency and the slow start
+- [`overload-rates`](patches/overload-rates.patch): rates that suit `bench-overload`'s three cores
 - [`sorted-buckets`](patches/sorted-buckets.patch): sorting a signature sum's points by digit
 
 ## The bugs
