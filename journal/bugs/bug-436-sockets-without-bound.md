@@ -19,4 +19,11 @@ Four validators and the client shared two cores of a busy machine. There was one
 
 **The tests** are in `connections.test.ts`. Three of the four failed before, and the fourth guards the sharing.
 
-**Python is still open.** Its calls are those of the Rust client, which needs the same two changes. `test_connections.py` is expected to fail.
+**The fix in Rust, and so in Python,** has the same two changes, and differs in two ways.
+
+- The limits are shares of the process's limit on files: 3/8 for submissions and 3/32 for each other route, which is 384 and 96 of 1,024. A fixed 384 would hold a program that has raised its limit to about 1,100 single submissions a second.
+- Time in the queue is taken off a submission's long poll. Otherwise transfers that are never paid could hold every turn, and the others would reach the front just as they time out.
+
+Only signing shares the question. `height` and `fee` still ask for themselves, so their answers are no older than the call. Streams of blocks, statements and batches take no turn, for their caller opens each on purpose.
+
+`test_connections.py` was an expected failure, and now sets the limit of 1,024 that it speaks of. It counts the client's open files, for its old mock counted closed connections too, and ran out of files itself. With the bound out of reach it sees 1,358, and with it 392, of which 8 are the runtime's. In `liars/connections.rs`, 200 calls asked 200 times before the fix.

@@ -11,7 +11,7 @@ use tidewater_chain::{
 use crate::duplicates::Prepared;
 use crate::epoch_survey::Survey;
 use crate::failover::{Heard, Roster, optional, until};
-use crate::heights::Floor;
+use crate::heights::{Floor, HeightQuestion};
 use crate::stretches::has_gap;
 use crate::{Blocks, CachingVerifier, Endpoint, Epochs, Error, Fault, ProvenBlock, Stretches, check_proof};
 
@@ -56,6 +56,7 @@ pub struct Client {
     pub(crate) roster: Arc<Roster>,
     /// The highest block that is proven final.
     pub(crate) floor: Arc<Floor>,
+    pub(crate) height_question: Arc<parking_lot::Mutex<Option<HeightQuestion>>>,
     pub(crate) prepared: Arc<parking_lot::Mutex<Prepared>>,
     pub(crate) timing: Timing,
     pub(crate) at_till: bool,
@@ -77,6 +78,7 @@ impl Client {
             roster: Arc::new(Roster::new(chain.clone(), validators)),
             floor: Floor::new(chain).into(),
             survey: Arc::default(),
+            height_question: Arc::default(),
             prepared: Arc::default(),
             timing,
             at_till: false,

@@ -21,9 +21,11 @@ use tidewater_chain::{
     Address, BalanceProof, EpochNumber, Excerpt, Hash, Height, Slot, SnapshotCertificate, Transfer,
     TransferId,
 };
-use tokio::time::timeout;
+use tokio::sync::OwnedSemaphorePermit;
+use tokio::time::{Instant, timeout};
 
 use crate::epochs_page::UnreadPage;
+use crate::limits::{RequestLimits, SUBMISSIONS, route_of};
 use crate::location::Location;
 use crate::transport::{Link, Outgoing, Pool};
 use crate::{BadUrl, Fault, Frames, Lines, Submitter, within};
@@ -45,6 +47,7 @@ const FEW_IN_JSON: u32 = 128;
 pub struct Endpoint {
     pub(crate) location: Arc<Location>,
     http: Pool,
+    limits: Option<Arc<RequestLimits>>,
     is_abridged: bool,
     min_height: Option<Height>,
     silence: Option<Duration>,
@@ -59,6 +62,7 @@ impl FromStr for Endpoint {
         Ok(Self {
             http: Pool::new(location.is_tls()),
             location,
+            limits: None,
             is_abridged: false,
             min_height: None,
             silence: None,
@@ -112,6 +116,16 @@ impl Endpoint {
         Self { http: Pool::new(self.location.is_tls()), ..self.clone() }
     }
 
+    /// The same validator as one of a client's `urls`, with its share of the requests that may be open at once.
+    pub(crate) fn limited(self, urls: usize) -> Self {
+        Self { limits: Some(RequestLimits::among(urls).into()), ..self }
+    }
+
+    /// Waits until one more request to `route` may be open. Keep the result until that has ended.
+    pub(crate) async fn turn(&self, route: &str) -> Option<OwnedSemaphorePermit> {
+        self.limits.as_ref()?.take(route).await
+    }
+
     /// Whether its URL has a part that is not displayed.
     pub fn has_secret(&self) -> bool {
         self.location.has_secret()
@@ -119,6 +133,7 @@ impl Endpoint {
 
     /// Any route that answers with JSON.
     pub async fn get<T: DeserializeOwned>(&self, path: &str) -> Result<T, Fault> {
+        let _turn = self.turn(route_of(path)).await;
         parse(self.open(path, JSON).await?).await
     }
 
@@ -132,6 +147,7 @@ impl Endpoint {
         &self,
         is_dead_end: impl Fn(&Status) -> bool,
     ) -> Result<Status, Fault> {
+        let _turn = self.turn("status").await;
         let request = self.location.request(Method::GET, "/v1/status").header(ACCEPT, JSON);
         parse_leaving_if(self.exchange(request, Outgoing::default()).await?, is_dead_end).await
     }
@@ -266,6 +282,9 @@ impl Endpoint {
 
     /// Submits one transfer, and lets the validator wait up to `wait` for its receipt.
     pub async fn submit(&self, transfer: &Transfer, wait: Duration) -> Result<TransferStatus, Fault> {
+        // Time in the queue counts, so all that are ahead of this one have ended their waits within `wait`.
+        let (began, _turn) = (Instant::now(), self.turn(SUBMISSIONS).await);
+        let wait = wait.saturating_sub(Duration::from_millis(began.elapsed().as_millis() as u64));
         let mut json = Vec::new();
         tidewater_api::write_line(transfer, &mut json);
         let path = self.with_proof(format!("/v1/transfers?wait_ms={}", wait.as_millis()));
@@ -320,6 +339,7 @@ impl Endpoint {
     }
 
     async fn download(&self, path: &str) -> Result<Bytes, Fault> {
+        let _turn = self.turn(route_of(path)).await;
         let opening = self.open(path, BINARY);
         let Some(silence) = self.silence else { return collect(opening.await?).await };
         let (mut body, mut bytes) =

@@ -56,6 +56,7 @@ impl Client {
         let last_header = async |validator: &Endpoint| {
             may_be_near(validator).await;
             let first_frame = || async {
+                let _turn = validator.turn("last blocks").await;
                 Stretches::blocks(validator, expires, false).await?.next(self.timing.request).await
             };
             let proof = self.hedge(first_frame).await?.ok_or(Fault::Absent)?.proof;
@@ -84,6 +85,7 @@ impl Client {
         // That block is proven final, so a node that lacks it is behind.
         let name = |fault: Fault| if fault.is_absence() { Fault::CATCHING_UP } else { fault };
         let open = || async move { validator.excerpts(id, *expires, height).await.map_err(name) };
+        let _turn = validator.turn("excerpts").await;
         let mut excerpts = self.timing.persist_slowly(open).await?;
         // To end early is no lie: a node that is cut off cannot rebuild the blocks that it has dropped.
         let unavailable = Fault::Refused { code: Code::Unavailable, retry_after: None };

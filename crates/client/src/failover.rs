@@ -50,11 +50,12 @@ pub(crate) struct Roster {
 
 impl Roster {
     pub(crate) fn new(chain: Arc<Chain>, endpoints: Vec<Endpoint>) -> Self {
+        let urls = endpoints.len();
         Self {
             chain,
             queues: endpoints.iter().map(|_| RetryQueue::new()).collect(),
             down_since: None.into(),
-            endpoints: endpoints.into_iter().map(Endpoint::abridged).collect(),
+            endpoints: endpoints.into_iter().map(|it| it.abridged().limited(urls)).collect(),
             preferred: AtomicUsize::new(0),
             is_untried: true.into(),
             stretches: Arc::default(),

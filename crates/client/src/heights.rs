@@ -5,6 +5,8 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::{Duration, Instant, UNIX_EPOCH};
 
+use futures_util::FutureExt;
+use futures_util::future::{BoxFuture, WeakShared};
 use parking_lot::Mutex;
 use tidewater_api::{Code, Status};
 use tidewater_chain::{Chain, EpochNumber, Header, Height, ProofError};
@@ -45,7 +47,30 @@ struct Tip {
     is_leaders_now: bool,
 }
 
+/// A running [`Client::likely_height`]. It ends with the last call that waits for it.
+#[derive(Debug)]
+pub(crate) struct HeightQuestion {
+    began: Instant,
+    /// The asker's waits, and whether it is at a till.
+    manner: (Timing, bool),
+    answer: Option<WeakShared<BoxFuture<'static, Result<Height, Error>>>>,
+}
+
 impl Client {
+    /// The height to sign by. Calls within one slot share a question that is still running.
+    pub(crate) fn shared_height(&self) -> impl Future<Output = Result<Height, Error>> + use<> {
+        let (mut last, manner) = (self.height_question.lock(), (self.timing, self.at_till));
+        let fitting =
+            last.as_ref().filter(|it| it.manner == manner && it.began.elapsed() < self.chain().slot_time());
+        let running = fitting.and_then(|it| it.answer.as_ref()?.upgrade()).filter(|it| it.peek().is_none());
+        running.unwrap_or_else(|| {
+            let client = self.clone();
+            let answer = async move { client.likely_height(false).await }.boxed().shared();
+            *last = Some(HeightQuestion { began: Instant::now(), manner, answer: answer.downgrade() });
+            answer
+        })
+    }
+
     /// A height that the chain is proven to have reached, and no lower than any that this client has seen proven.
     ///
     /// It asks every validator, and takes the best of a majority that show their heights to be current. While the chain moves

@@ -56,6 +56,7 @@ mod expiry;
 mod failover;
 mod grace;
 mod heights;
+mod limits;
 mod location;
 mod memory;
 mod moment;

@@ -60,7 +60,7 @@ impl Client {
 
     /// The `expires` that [`Self::sign`] would choose now. One serves for a whole batch.
     pub async fn expiry(&self) -> Result<Height, Error> {
-        let mut height = std::pin::pin!(self.likely_height(false));
+        let mut height = std::pin::pin!(self.shared_height());
         let height = match timeout(self.timing.patience / 2, &mut height).await {
             Ok(height) => height,
             // The receipt would wait for the same slow nodes.

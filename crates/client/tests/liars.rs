@@ -4,6 +4,8 @@
 mod batches;
 #[path = "../examples/deposits/books.rs"]
 mod books;
+#[path = "liars/connections.rs"]
+mod connections;
 #[path = "liars/dead_ends.rs"]
 mod dead_ends;
 #[path = "liars/epochs.rs"]

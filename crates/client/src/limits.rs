@@ -1,0 +1,87 @@
+//! Each request that waits holds a connection, and so one of its program's files. See journal/bugs/bug-436-sockets-without-bound.md.
+
+use std::collections::HashMap;
+use std::sync::Arc;
+
+use parking_lot::Mutex;
+use tokio::sync::{OwnedSemaphorePermit, Semaphore};
+
+/// What a service may open by default.
+const USUAL_FILES: u64 = 1024;
+/// However many URLs there are.
+const LEAST_AT_ONE_URL: usize = 8;
+
+/// The route of single submissions, which wait for their blocks.
+pub(crate) const SUBMISSIONS: &str = "submissions";
+
+/// One URL's limits. Each route has its own, so that what waits for a block holds up nothing else.
+#[derive(Debug)]
+pub(crate) struct RequestLimits {
+    /// This URL's share of the files.
+    files: usize,
+    routes: Mutex<HashMap<String, Arc<Semaphore>>>,
+}
+
+impl RequestLimits {
+    /// For one of so many `urls`.
+    pub(crate) fn among(urls: usize) -> Self {
+        let files = most_files().unwrap_or(USUAL_FILES).min(u16::MAX.into()) as usize;
+        Self { files: files / urls.max(1), routes: Mutex::default() }
+    }
+
+    /// Waits for a turn, first come first served. It ends when the result is dropped.
+    pub(crate) async fn take(&self, route: &str) -> Option<OwnedSemaphorePermit> {
+        let most = (self.files * 3 / if route == SUBMISSIONS { 8 } else { 32 }).max(LEAST_AT_ONE_URL);
+        let turns =
+            self.routes.lock().entry(route.into()).or_insert_with(|| Semaphore::new(most).into()).clone();
+        turns.acquire_owned().await.ok()
+    }
+}
+
+/// What follows `/v1/` in a `path`, up to the first id, address, height or query.
+pub(crate) fn route_of(path: &str) -> &str {
+    path.split(['/', '?']).nth(2).unwrap_or_default()
+}
+
+#[cfg(unix)]
+fn most_files() -> Option<u64> {
+    rustix::process::getrlimit(rustix::process::Resource::Nofile).current.or(Some(u64::MAX))
+}
+
+#[cfg(not(unix))]
+fn most_files() -> Option<u64> {
+    None
+}
+
+#[cfg(test)]
+mod tests {
+    use std::time::Duration;
+
+    use axum::extract::RawQuery;
+    use futures_util::future::join_all;
+    use tidewater_chain::testing::TestChain;
+    use tokio::sync::mpsc;
+
+    use super::*;
+    use crate::Endpoint;
+
+    /// Otherwise transfers that are never paid could hold every turn, one long poll after another.
+    #[tokio::test]
+    async fn time_in_the_queue_is_taken_off_a_submissions_wait_and_reads_pass_it() {
+        let (queries, mut asked) = mpsc::unbounded_channel();
+        let note = move |RawQuery(query)| std::future::ready(queries.send(query).map_err(drop));
+        let listener = tokio::net::TcpListener::bind("127.0.0.1:0").await.unwrap();
+        let node =
+            listener.local_addr().unwrap().to_string().parse::<Endpoint>().unwrap().limited(usize::MAX);
+        tokio::spawn(async { axum::serve(listener, axum::Router::new().fallback(note)).await });
+        let (transfer, wait) = (TestChain::new(&[1]).transfer(0, 1, 1, 0, 9), Duration::from_millis(50));
+        let turns = join_all((0..LEAST_AT_ONE_URL).map(|_| node.turn(SUBMISSIONS))).await;
+        let read_then_release = async {
+            let _ = node.status().await;
+            tokio::time::sleep(wait).await;
+            drop(turns);
+        };
+        let _ = tokio::join!(biased; node.submit(&transfer, wait), read_then_release);
+        assert_eq!([asked.try_recv(), asked.try_recv()], [Ok(None), Ok(Some("wait_ms=0".into()))]);
+    }
+}
