@@ -6,14 +6,21 @@
 
 use std::collections::HashMap;
 use std::fs;
+use std::io;
 use std::net::IpAddr;
+use std::sync::Arc;
+use std::sync::mpsc::{SyncSender, sync_channel};
+use std::thread;
 use std::time::{Duration, Instant};
 
 use nix::ifaddrs::{InterfaceAddress, getifaddrs};
 use nix::net::if_::InterfaceFlags;
 use nix::sys::socket::SockaddrStorage;
+use parking_lot::Mutex;
 
 const REFRESH_INTERVAL: Duration = Duration::from_secs(1);
+/// A large table takes seconds to read, so the reader then rests so many times as long.
+const REST_FACTOR: u32 = 10;
 
 /// An address of IPv6 is often given out alone, on a network of this size all the same.
 const LONGEST_IPV6_MASK: u128 = u128::MAX << 64;
@@ -25,11 +32,56 @@ const ENTRY_LIFE: Duration = Duration::from_secs(8);
 const SILENT_ENTRIES: usize = 512;
 const LEAST_SHARE: usize = 2;
 
+/// The first and last address of each network, in order and with no overlap.
+type Ranges = Vec<(u128, u128)>;
+
+/// Our own networks. The kernel's tables can be of any size, so they are read by a thread that nothing waits for.
+pub(crate) struct Networks {
+    ranges: Arc<Mutex<Ranges>>,
+    /// Asks for another reading. The thread ends once this is dropped.
+    wanted: SyncSender<()>,
+}
+
+impl Networks {
+    /// Until the first reading is done, every address counts as a neighbour's.
+    pub(crate) fn watch() -> io::Result<Self> {
+        let (ranges, (wanted, wishes)) = (Arc::new(Mutex::new(vec![(0, u128::MAX)])), sync_channel(1));
+        let latest = ranges.clone();
+        thread::Builder::new().name("routes".into()).spawn(move || {
+            for () in std::iter::once(()).chain(wishes) {
+                let (began, fresh) = (Instant::now(), read_ranges());
+                // The old ones are freed after the lock is.
+                let _old = std::mem::replace(&mut *latest.lock(), fresh);
+                thread::sleep(REFRESH_INTERVAL.max(began.elapsed() * REST_FACTOR));
+            }
+        })?;
+        Ok(Self { ranges, wanted })
+    }
+
+    pub(crate) fn include(&self, address: IpAddr) -> bool {
+        let _ = self.wanted.try_send(());
+        let (ranges, address) = (self.ranges.lock(), bits(address));
+        ranges
+            .get(ranges.partition_point(|&(_, last)| last < address))
+            .is_some_and(|&(first, _)| first <= address)
+    }
+}
+
+fn read_ranges() -> Ranges {
+    let interfaces = Vec::from_iter(getifaddrs().into_iter().flatten());
+    ranges_of(routed_networks(&interfaces).into_iter().chain(interfaces.into_iter().filter_map(network_of)))
+}
+
+/// Each of the `networks` is an address and a mask, so two are apart, or one is inside the other.
+fn ranges_of(networks: impl IntoIterator<Item = (u128, u128)>) -> Ranges {
+    let mut ranges = Vec::from_iter(networks.into_iter().map(|(own, mask)| (own & mask, own | !mask)));
+    ranges.sort_unstable_by_key(|&(first, last)| (first, !last));
+    ranges.dedup_by(|inner, outer| inner.1 <= outer.1);
+    ranges
+}
+
 #[derive(Default)]
 pub(crate) struct Neighbours {
-    /// An address of each network, and its mask.
-    networks: Vec<(u128, u128)>,
-    read_at: Option<Instant>,
     /// For each peer, the neighbours at which it has lately been called in vain, and when.
     called: HashMap<u16, HashMap<IpAddr, Instant>>,
 }
@@ -42,16 +94,6 @@ impl Neighbours {
         let fits = called.len() < share.max(LEAST_SHARE) || called.contains_key(&address);
         called.extend(fits.then_some((address, now)));
         fits
-    }
-
-    pub(crate) fn include(&mut self, address: IpAddr) -> bool {
-        if self.read_at.is_none_or(|at| at.elapsed() >= REFRESH_INTERVAL) {
-            let interfaces = Vec::from_iter(getifaddrs().into_iter().flatten());
-            self.networks = routed_networks(&interfaces);
-            self.networks.extend(interfaces.into_iter().filter_map(network_of));
-            self.read_at = Some(Instant::now());
-        }
-        self.networks.iter().any(|(own, mask)| (own ^ bits(address)) & mask == 0)
     }
 }
 
@@ -108,6 +150,12 @@ fn bits(address: IpAddr) -> u128 {
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn networks_inside_others_are_merged_into_them() {
+        let networks = [(0x35, !0xf), (0x11, !0x3), (0x1c, !0xf), (0x1d, !0), (0x30, !0xf)];
+        assert_eq!(ranges_of(networks), [(0x10, 0x1f), (0x30, 0x3f)]);
+    }
 
     #[test]
     fn a_peer_uses_up_only_its_own_share_and_only_while_the_kernel_keeps_the_entries() {

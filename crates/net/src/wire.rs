@@ -17,7 +17,7 @@ use parking_lot::Mutex;
 use quinn_udp::{RecvMeta, Transmit, UdpSocketState};
 
 use crate::family::{canonical, socket_for};
-use crate::neighbours::Neighbours;
+use crate::neighbours::{Neighbours, Networks};
 use crate::sidings::{MAX_SIDINGS, Sidings};
 
 /// Holds a whole block's pieces, should the receiving thread be kept off its core for a slot.
@@ -68,6 +68,7 @@ pub struct UdpWire {
     state: UdpSocketState,
     /// Addresses that the receiving thread has yet to tell its sidings of.
     preferred: Mutex<Option<Vec<SocketAddr>>>,
+    networks: Networks,
     neighbours: Mutex<Neighbours>,
     /// The receiving thread's buffers, and its other sockets.
     receiving: Mutex<([Vec<u8>; BATCH], Sidings)>,
@@ -89,7 +90,8 @@ impl UdpWire {
         let receiving = Mutex::new((from_fn(|_| vec![0; MAX_RUN_BYTES]), Sidings::default()));
         let (is_ipv6, open, (preferred, neighbours)) =
             (address.is_ipv6(), Mutex::new(Some(open)), Default::default());
-        Ok(Self { socket, is_ipv6, state, preferred, neighbours, receiving, closed, open })
+        let networks = Networks::watch()?;
+        Ok(Self { socket, is_ipv6, state, preferred, networks, neighbours, receiving, closed, open })
     }
 
     /// The address that was bound, with the port filled in.
@@ -222,9 +224,9 @@ impl Wire for UdpWire {
     }
 
     fn would_clog(&self, peer: u16, validators: usize, address: SocketAddr) -> bool {
-        let (mut neighbours, machine) = (self.neighbours.lock(), address.ip());
-        neighbours.include(machine)
-            && !(self.has_room() && neighbours.try_call(Instant::now(), peer, validators, machine))
+        self.networks.include(address.ip())
+            && !(self.has_room()
+                && self.neighbours.lock().try_call(Instant::now(), peer, validators, address.ip()))
     }
 
     /// A socket is writable until half of its buffer is taken.

@@ -17,7 +17,9 @@ use std::{
 };
 
 use curve25519_dalek::MontgomeryPoint;
-use tidewater_net::{Config, DropReason, Network, Priority, Recipients, UdpWire};
+use nix::sys::resource::{UsageWho, getrusage};
+use nix::sys::time::TimeValLike;
+use tidewater_net::{Config, DropReason, Network, Priority, Recipients, UdpWire, Wire};
 
 const VICTIM: usize = 0;
 const FRIEND: usize = 1;
@@ -101,4 +103,27 @@ fn liars_do_not_fill_the_table_of_neighbours_on_networks_that_only_routes_name()
         [high, low] if low % 2 == 0 => [10, 8, high, low].into(),
         _ => [0xfd08, 0, 0, 0, 0, 0, 0, host].into(),
     });
+}
+
+/// The thread's own processor time is counted, so a busy machine changes nothing.
+#[test]
+fn a_thread_that_sends_does_not_read_a_large_routing_table() {
+    let routes =
+        "seq 30000 | xargs printf 'route add 2001:db8:%x::/48 via fe80::1 dev near\\n' | ip -batch -";
+    if namespace::is_inside(&format!("{SETUP} && {routes}")) {
+        let wire = UdpWire::bind(([0; 4], 0).into()).unwrap();
+        let spent =
+            || getrusage(UsageWho::RUSAGE_THREAD).map(|it| it.user_time() + it.system_time()).unwrap();
+        let clogs = |ip: [u8; 4]| wire.would_clog(1, 1_200, (ip, 8600).into());
+        let before = spent();
+        let dead_neighbours = [2, 3, 4].map(|host| clogs([10, 8, 0, host]));
+        let took = (spent() - before).num_milliseconds();
+        assert!(took < 50, "three datagrams took {took} ms");
+        assert_eq!(dead_neighbours, [false, false, true]);
+        // Once the table has been read, an address behind a router is no longer held to the share.
+        assert!((0..6000).any(|_| {
+            thread::sleep(Duration::from_millis(10));
+            !clogs([192, 0, 2, 1])
+        }));
+    }
 }
