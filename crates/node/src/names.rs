@@ -1,15 +1,18 @@
 //! Turns the validators' `host:port`s into addresses: all at a start, and again for those that cannot be reached.
 //!
 //! A name is its owner's to serve, and a liar's server may never answer. The system's resolver then waits ten seconds or more,
-//! and cannot be stopped. So each lookup has a thread of its own, which nothing waits for.
+//! and cannot be stopped. So each lookup has a thread of its own, which nothing waits for. Only so many run at once, and the
+//! other names queue.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, VecDeque};
 use std::net::{SocketAddr, ToSocketAddrs};
+use std::sync::Arc;
 use std::thread::{self, JoinHandle};
 use std::time::{Duration, Instant};
 
 use tidewater_chain::ValidatorId;
 use tidewater_net::canonical;
+use tidewater_server::raise_file_limit;
 
 /// How long a start waits for its last lookup. A later answer is taken when it comes.
 const START_PATIENCE: Duration = Duration::from_secs(1);
@@ -17,6 +20,9 @@ const START_PATIENCE: Duration = Duration::from_secs(1);
 const LOOKUP_GAP: Duration = Duration::from_millis(1);
 /// Of the names that nothing waits for, so many are looked up at a time.
 const LOOKUPS_AT_ONCE: usize = 64;
+/// So many may be running, if there are eight files for each. One can hold a socket for each of three name servers.
+const MOST_LOOKUPS: u64 = 512;
+const FILES_PER_LOOKUP: u64 = 8;
 
 pub(crate) struct Names {
     /// Each validator's `host:port`.
@@ -25,14 +31,19 @@ pub(crate) struct Names {
     prefers_ipv6: bool,
     resolver: fn(&str) -> Vec<SocketAddr>,
     lookups: BTreeMap<ValidatorId, JoinHandle<Vec<SocketAddr>>>,
-    /// The names that the start has left for later.
-    deferred: Vec<ValidatorId>,
+    /// The names that wait for their turn.
+    deferred: VecDeque<ValidatorId>,
+    most_lookups: usize,
+    /// Each running lookup holds a clone, also one whose answer is no longer wanted.
+    running: Arc<()>,
 }
 
 impl Names {
     pub(crate) fn new(hosts: Vec<String>, prefers_ipv6: bool) -> Self {
         let resolver = |host: &str| host.to_socket_addrs().into_iter().flatten().collect();
-        Self { hosts, prefers_ipv6, resolver, lookups: BTreeMap::new(), deferred: Vec::new() }
+        let most_lookups = (raise_file_limit() / FILES_PER_LOOKUP).clamp(1, MOST_LOOKUPS) as usize;
+        let (lookups, deferred, running) = Default::default();
+        Self { hosts, prefers_ipv6, resolver, lookups, deferred, most_lookups, running }
     }
 
     /// One validator's addresses, however long that takes.
@@ -47,22 +58,25 @@ impl Names {
     ) -> BTreeMap<ValidatorId, Vec<SocketAddr>> {
         let (named, numbered): (Vec<_>, _) =
             (0..self.hosts.len() as ValidatorId).partition(|&id| self.is_named(id));
-        let (deferred, needed): (_, Vec<_>) = named.into_iter().partition(|&id| can_wait(id));
-        needed.into_iter().for_each(|id| self.look_up(id));
-        self.deferred = deferred;
-        if self.deferred.len() <= LOOKUPS_AT_ONCE {
-            self.look_up_deferred();
+        let (mut later, mut needed): (Vec<_>, Vec<_>) = named.into_iter().partition(|&id| can_wait(id));
+        if later.len() <= LOOKUPS_AT_ONCE {
+            needed.append(&mut later);
         }
+        self.deferred = needed.into();
+        self.start_lookups(usize::MAX);
         let began = Instant::now();
-        while began.elapsed() < START_PATIENCE && !self.lookups.values().all(JoinHandle::is_finished) {
+        while began.elapsed() < START_PATIENCE
+            && !(self.deferred.is_empty() && self.lookups.values().all(JoinHandle::is_finished))
+        {
+            self.start_lookups(1);
             thread::sleep(LOOKUP_GAP);
         }
+        self.deferred.extend(later);
         self.take_answers().into_iter().chain(numbered.into_iter().map(|id| (id, self.resolve(id)))).collect()
     }
 
     pub(crate) fn look_up_deferred(&mut self) {
-        let next = self.deferred.split_off(self.deferred.len().saturating_sub(LOOKUPS_AT_ONCE));
-        next.into_iter().for_each(|id| self.look_up(id));
+        self.start_lookups(LOOKUPS_AT_ONCE);
     }
 
     /// Takes the `host` of an index that is known, or is the next. Gives its address if that takes no lookup.
@@ -72,7 +86,10 @@ impl Names {
         if self.hosts[index] != host {
             self.hosts[index] = host;
             self.lookups.remove(&validator);
-            self.look_up(validator);
+            self.deferred.retain(|&id| id != validator);
+            if self.is_named(validator) {
+                self.deferred.push_front(validator);
+            }
         }
         if self.is_named(validator) { Vec::new() } else { self.resolve(validator) }
     }
@@ -81,11 +98,27 @@ impl Names {
         self.hosts[usize::from(validator)].parse::<SocketAddr>().is_err()
     }
 
-    /// If there is no thread to be had, the peer stays unreachable, and is looked up again for that.
+    /// Queues a name, unless it is being looked up or waits for that.
     pub(crate) fn look_up(&mut self, validator: ValidatorId) {
-        if self.is_named(validator) && !self.lookups.contains_key(&validator) {
+        if self.is_named(validator)
+            && !self.lookups.contains_key(&validator)
+            && !self.deferred.contains(&validator)
+        {
+            self.deferred.push_back(validator);
+        }
+    }
+
+    /// If there is no thread to be had, the peer stays unreachable, and is looked up again for that.
+    fn start_lookups(&mut self, most: usize) {
+        for _ in 0..most {
+            let has_room = Arc::strong_count(&self.running) <= self.most_lookups;
+            let Some(validator) = has_room.then(|| self.deferred.pop_front()).flatten() else { return };
             let (host, resolver) = (self.hosts[usize::from(validator)].clone(), self.resolver);
-            let lookup = thread::Builder::new().name("lookup".into()).spawn(move || resolver(&host));
+            let running = self.running.clone();
+            let lookup = thread::Builder::new().name("lookup".into()).spawn(move || {
+                let _running = running;
+                resolver(&host)
+            });
             self.lookups.extend(lookup.map(|lookup| (validator, lookup)));
             thread::sleep(LOOKUP_GAP);
         }
@@ -127,6 +160,27 @@ mod tests {
         let mut found = names.resolve_all(|id| id > 0);
         assert!(found.keys().chain(names.lookups.keys()).eq(&[0]));
         while found.len() < 200 {
+            names.look_up_deferred();
+            assert!(!names.lookups.is_empty(), "a name is never looked up");
+            found.extend(names.take_answers());
+        }
+    }
+
+    #[test]
+    fn a_silent_name_server_holds_a_bounded_number_of_threads_and_every_name_is_looked_up_in_the_end() {
+        static SILENCE: RwLock<()> = RwLock::new(());
+        let resolver = |_: &str| {
+            let _waited = SILENCE.read();
+            vec![([192, 0, 2, 1], 1).into()]
+        };
+        let mut names = Names { resolver, ..Names::new(vec!["peer:1".to_owned(); 600], false) };
+        let silence = SILENCE.write();
+        let mut found = names.resolve_all(|_| false);
+        (0..600).for_each(|id| names.look_up(id));
+        names.look_up_deferred();
+        assert!(names.lookups.len() <= 512, "{} lookups run at once", names.lookups.len());
+        drop(silence);
+        while found.len() < 600 {
             names.look_up_deferred();
             assert!(!names.lookups.is_empty(), "a name is never looked up");
             found.extend(names.take_answers());

@@ -58,7 +58,7 @@ use self::failure::Reply;
 use self::parameters::Known;
 use self::proposals::Proposals;
 use self::room::{Room, SMALL_BYTES};
-pub use self::server::{Listener, Server};
+pub use self::server::{Listener, Server, raise_file_limit};
 pub use self::snapshots::SNAPSHOT_LOAN;
 use self::upload::Upload;
 use self::watchlists::Watchlists;

@@ -146,11 +146,16 @@ fn serve(
     Ok(address)
 }
 
-/// Raises the limit on open files as far as it goes, and says how many connections fit within it.
-fn connection_limit() -> usize {
+/// Raises the limit on open files as far as it goes, and gives it.
+pub fn raise_file_limit() -> u64 {
     let limit = getrlimit(Resource::Nofile);
     let _ = setrlimit(Resource::Nofile, Rlimit { current: limit.maximum, ..limit });
-    let files = getrlimit(Resource::Nofile).current.unwrap_or(u64::MAX);
+    getrlimit(Resource::Nofile).current.unwrap_or(u64::MAX)
+}
+
+/// How many connections fit within the limit on open files.
+fn connection_limit() -> usize {
+    let files = raise_file_limit();
     files.saturating_sub(RESERVED_FILES).max(files / 4).min(MAX_CONNECTIONS) as usize
 }
 
