@@ -6,7 +6,7 @@ use tidewater_chain::Stake;
 
 use crate::{Config, config::stakes};
 
-/// The addresses that a validator says are its own: at most one of IPv4, and one of IPv6.
+/// The addresses that a validator says are its own: two at most, and one of each family if it has both.
 pub(crate) type Claims = [Option<SocketAddr>; 2];
 
 /// Liars have less than this part of the stake, so an address with as much behind it has worked for an honest peer.

@@ -26,6 +26,8 @@ const SILENCE: Range<Duration> = Duration::from_secs(3)..Duration::from_secs(4);
 const TROUBLE_AFTER: Duration = Duration::from_secs(3);
 /// How long a cause is remembered: for two of the rarest hellos.
 const CAUSE_LIFETIME: Duration = Duration::from_secs(45);
+/// Of the published addresses, so many are asked at once beside one that is lost.
+const ALTERNATIVES_AT_ONCE: usize = 2;
 
 /// Names the address that a probe was sent to. Only one who gets the probe can know the rest.
 #[derive(Clone, Copy, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
@@ -37,6 +39,8 @@ pub(crate) struct Ticket {
 pub(crate) struct Route {
     address: Option<SocketAddr>,
     published: Vec<SocketAddr>,
+    /// How often they have been tried. Each time begins with the next.
+    searches: usize,
     is_pinned: bool,
     trust: Trust,
     /// At least [`PATIENCE`].
@@ -68,6 +72,7 @@ impl Route {
         Self {
             address: peer.addresses.first().copied(),
             published: peer.addresses.clone(),
+            searches: 0,
             is_pinned: peer.is_pinned,
             trust: Trust::Trusted,
             patience: among(validators, PATIENCE, 3),
@@ -152,9 +157,13 @@ impl Route {
         let mut addresses = Vec::from_iter(self.address);
         if self.is_lost(now) {
             let stray = self.stray.filter(|_| mem::take(&mut self.is_stray_due));
-            addresses.extend(self.published.iter().copied().chain(stray));
-            addresses.sort_unstable();
-            addresses.dedup();
+            let mut others = Vec::from_iter(self.published.iter().copied().filter(|&it| !self.is_at(it)));
+            let first = self.searches.checked_rem(others.len()).unwrap_or(0);
+            others.rotate_left(first);
+            self.searches += 1;
+            for address in others.into_iter().take(ALTERNATIVES_AT_ONCE).chain(stray) {
+                addresses.extend(Some(address).filter(|it| !addresses.contains(it)));
+            }
         }
         addresses
     }
@@ -236,6 +245,16 @@ mod tests {
         let mut route = Route::new(&Peer { key: [0; 32], stake: 1, addresses: vec![at(1)], is_pinned }, 2);
         route.ask(Duration::ZERO);
         route
+    }
+
+    #[test]
+    fn each_of_many_published_addresses_is_asked_in_turn_and_few_at_once() {
+        let mut route = asked(false);
+        route.publish(Vec::from_iter((1..=9).map(at)));
+        let rounds = Vec::from_iter((0..8).map(|_| route.ask(PATIENCE)));
+        assert!(rounds.iter().all(|round| round.len() == 3 && round[0] == at(1)), "{rounds:?}");
+        // A peer's share of the table of neighbours may have room for only the first two.
+        assert!(rounds.iter().map(|round| round[1]).eq((2..=9).map(at)));
     }
 
     #[test]

@@ -4,7 +4,7 @@
 //! and cannot be stopped. So each lookup has a thread of its own, which nothing waits for. Only so many run at once, and the
 //! other names queue.
 
-use std::collections::{BTreeMap, VecDeque};
+use std::collections::{BTreeMap, HashSet, VecDeque};
 use std::net::{SocketAddr, ToSocketAddrs};
 use std::sync::Arc;
 use std::thread::{self, JoinHandle};
@@ -132,12 +132,16 @@ impl Names {
         answers.filter(|(_, addresses)| !addresses.is_empty()).collect()
     }
 
-    /// One address of each family, at most.
+    /// Every usable address once. The families alternate, the preferred one first.
     fn choose(&self, found: Vec<SocketAddr>) -> Vec<SocketAddr> {
-        let mut addresses: Vec<_> = found.into_iter().map(canonical).filter(is_usable).collect();
-        addresses.sort_by_key(|address| address.is_ipv6() != self.prefers_ipv6);
-        addresses.dedup_by_key(|address| address.is_ipv6());
-        addresses
+        let (mut seen, mut counts, mut ranked) = (HashSet::new(), [0; 2], Vec::new());
+        for address in found.into_iter().map(canonical).filter(|it| is_usable(it) && seen.insert(*it)) {
+            let family = usize::from(address.is_ipv6() != self.prefers_ipv6);
+            counts[family] += 1;
+            ranked.push((counts[family], family, address));
+        }
+        ranked.sort_unstable();
+        ranked.into_iter().map(|(.., address)| address).collect()
     }
 }
 
@@ -164,6 +168,13 @@ mod tests {
             assert!(!names.lookups.is_empty(), "a name is never looked up");
             found.extend(names.take_answers());
         }
+    }
+
+    #[test]
+    fn every_address_of_a_name_is_kept_and_the_families_alternate() {
+        let [a, b, c, six] =
+            ["192.0.2.1:1", "192.0.2.2:1", "192.0.2.3:1", "[2001:db8::1]:1"].map(|it| it.parse().unwrap());
+        assert_eq!(Names::new(Vec::new(), false).choose(vec![six, a, b, a, c]), [a, six, b, c]);
     }
 
     #[test]
