@@ -160,6 +160,9 @@ impl Handle {
             Err(explain(Code::CatchingUp, format!("its statements lack the last {unindexed} blocks")))
         } else if !self.sources.can_relay() {
             Err(explain(Code::Unavailable, "it can pass transfers on to none of its sources"))
+        } else if self.sources.relays_in_vain() {
+            let why = "the transfers that it passes on do not become final; check that its sources lead to validators without it";
+            Err(explain(Code::Unavailable, why))
         } else {
             Ok(Health { phase: status.phase, height: status.height })
         }

@@ -107,12 +107,21 @@ pub(crate) struct Outbox {
     preferred: SourceId,
     /// How many of those that were turned away the next review may send.
     retries: usize,
+    /// How many blocks with room have passed overdue transfers by, since one of ours was final.
+    unpaid_blocks: Height,
 }
 
 impl Outbox {
     pub(crate) fn new(sources: usize) -> Self {
         let links = Links(vec![Link::default(); sources]);
-        Self { pending: BTreeMap::new(), promised: HashMap::default(), links, preferred: 0, retries: 0 }
+        Self {
+            pending: BTreeMap::new(),
+            promised: HashMap::default(),
+            links,
+            preferred: 0,
+            retries: 0,
+            unpaid_blocks: 0,
+        }
     }
 
     pub(crate) fn len(&self) -> usize {
@@ -188,8 +197,23 @@ impl Outbox {
     pub(crate) fn on_final(&mut self, block: &Block) {
         self.retries += LEAST_RETRIES + 2 * block.body().ids().len();
         if !self.pending.is_empty() {
+            let before = self.len();
             block.body().ids().iter().for_each(|id| self.remove(id));
+            if self.len() < before {
+                self.unpaid_blocks = 0;
+            }
         }
+    }
+
+    /// Comes after a review. While a transfer is overdue, it says how often all sources have had their turns with none of ours paid.
+    ///
+    /// Only blocks that `had_room` count, for an overloaded chain is no fault of a source's.
+    pub(crate) fn count_unpaid_rounds(&mut self, had_room: bool) -> u64 {
+        if !self.pending.values().any(|it| it.sends > 1) {
+            return 0;
+        }
+        self.unpaid_blocks += Height::from(had_room);
+        self.unpaid_blocks / (PATIENCE_BLOCKS * (self.links.0.len() as Height + 1))
     }
 
     /// Passes overdue transfers to the next source. Returns those that can no longer be paid.
@@ -329,6 +353,17 @@ mod tests {
         assert_eq!(rig.wait(60), [(4, 1), (8, 0), (16, 1), (24, 0), (40, 1), (56, 0)]);
         assert_eq!(rig.wait(200).len(), 4);
         assert!(rig.outbox.pending.is_empty() && rig.outbox.promised.is_empty());
+    }
+
+    #[test]
+    fn only_blocks_with_room_that_pass_an_overdue_transfer_by_count_against_the_sources() {
+        let mut rig = Rig::new(1);
+        let rounds_after =
+            |rig: &mut Rig, had_room| (0..16).map(|_| rig.outbox.count_unpaid_rounds(had_room)).last();
+        rig.submit(0);
+        assert_eq!(rounds_after(&mut rig, true), Some(0));
+        rig.wait(4);
+        assert_eq!([false, true].map(|had_room| rounds_after(&mut rig, had_room)), [Some(0), Some(2)]);
     }
 
     #[test]

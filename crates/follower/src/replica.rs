@@ -135,6 +135,10 @@ impl Replica {
         self.outbox.admit(&self.ledger, batch)
     }
 
+    pub(crate) fn count_unpaid_rounds(&mut self, had_room: bool) -> u64 {
+        self.outbox.count_unpaid_rounds(had_room)
+    }
+
     /// What each source is to be sent now.
     pub fn take_outgoing(&mut self) -> impl Iterator<Item = (SourceId, Vec<Transfer>)> {
         self.outbox.take_outgoing()

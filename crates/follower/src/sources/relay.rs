@@ -9,7 +9,7 @@ use futures_util::stream::FuturesUnordered;
 use tidewater_api::{HEARTBEAT_INTERVAL, StreamEvent};
 use tidewater_chain::{Transfer, TransferId};
 use tidewater_client::{Fault, Heartbeats, Lines, Submitter, within};
-use tokio::sync::mpsc;
+use tokio::sync::{mpsc, watch};
 use tokio::task::consume_budget;
 use tokio::time::{sleep, timeout};
 
@@ -35,10 +35,26 @@ pub(super) async fn relay(
     let (source, patience) = (&sources.all[id], sources.timing.patience);
     let reader = &Reader { source, id, patience, core };
     let mut relay = Relay { reader, transfers, is_up: false };
+    let relaying = async {
+        loop {
+            tokio::select! {
+                () = relay.run() => return,
+                () = next_unpaid_round(sources.unpaid_rounds.subscribe()) => {}
+            }
+            relay
+                .report(Err(Fault::Unreachable("no transfer that it was given has become final".into())))
+                .await;
+        }
+    };
     tokio::select! {
-        () = relay.run() => {}
+        () = relaying => {}
         () = watch_for_dead_end(source, patience * 2) => {}
     }
+}
+
+/// Heartbeats are no progress: a stream that leads back to us has them too. A new one may lead to another node behind the URL.
+async fn next_unpaid_round(mut rounds: watch::Receiver<u64>) {
+    while rounds.changed().await.is_ok() && *rounds.borrow_and_update() == 0 {}
 }
 
 /// A banned validator takes a stream, and then refuses all that comes on it. So does a follower that can pass nothing on.
@@ -91,10 +107,12 @@ impl<I: From<News>> Relay<'_, I> {
 
     async fn report(&mut self, state: Result<(), Fault>) {
         let is_up = state.is_ok();
-        if std::mem::replace(&mut self.is_up, is_up) != is_up {
+        if self.is_up != is_up {
             // These go to another source, or have gone.
             while self.transfers.try_recv().is_ok() {}
             let _ = self.reader.core.send(News::Link { source: self.reader.id, is_up }.into()).await;
+            // Only now, for this may be cancelled while it waits for the core.
+            self.is_up = is_up;
         }
         self.reader.source.on_relay(state);
     }

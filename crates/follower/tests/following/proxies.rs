@@ -1,5 +1,6 @@
 //! Sources behind a proxy.
 
+use std::sync::atomic::Ordering::SeqCst;
 use std::time::Duration;
 
 use tidewater_api::Health;
@@ -92,6 +93,25 @@ async fn a_follower_leaves_a_cut_off_node_behind_its_sources_url() {
         stage.world.forwarded.lock().pop()
     })
     .await;
+}
+
+/// The source's heartbeats rise all the while, as those of a stream that leads back to the follower do.
+#[tokio::test]
+async fn a_stream_whose_transfers_never_become_final_is_replaced_and_reported_until_one_is() {
+    let stage = holding_a_transfer(Conduct::Honest).await;
+    let transfer = eventually("it is passed on", async || stage.world.forwarded.lock().pop()).await;
+    let opened = stage.world.relays_opened.load(SeqCst);
+    let says_so = async || {
+        stage.caught_up().await;
+        health(&stage, &stage).await.contains("do not become final").then_some(())
+    };
+    eventually("its health names the cause", says_so).await;
+    eventually("a new stream is opened", async || {
+        (stage.world.relays_opened.load(SeqCst) > opened).then_some(())
+    })
+    .await;
+    stage.world.add(vec![transfer]);
+    eventually("it is healthy", async || health(&stage, &stage).await.contains("200 OK").then_some(())).await;
 }
 
 /// One that is merely overdue is sent nine times in its 200 blocks.
