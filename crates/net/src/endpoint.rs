@@ -160,6 +160,11 @@ impl Endpoint {
         message_bytes > MAX_HALF_BYTES && self.link(to).is_ok_and(|mut link| link.needs_halves())
     }
 
+    /// Whether several datagrams that are about to leave for `to` may be offloaded as one run.
+    pub(crate) fn takes_run(&self, to: u16) -> bool {
+        self.link(to).is_ok_and(|mut link| link.mtu.takes_run())
+    }
+
     /// As [`Self::seal`], but appends two datagrams of equal length.
     pub fn seal_halves(&self, to: u16, message: &[u8], out: &mut Vec<u8>) -> Result<SocketAddr, DropReason> {
         self.link(to)?.seal_halves(within_limit(message)?, out)

@@ -3,13 +3,17 @@
 //! We send *gauges*, which are only padding, and the peer names the length of each that it gets. Silence proves nothing, for the
 //! peer may be down. A length is too long only once shorter gauges have been answered several times, and it has not.
 //! Nothing rests on ICMP or on IP fragments, which many networks drop and any stranger can forge.
+//!
+//! Some platforms take a run of datagrams for segmentation offload, and lose it. So while we send runs, two gauges travel as one.
 
-use std::time::Duration;
+use std::{mem, time::Duration};
 
 use crate::{MAX_MESSAGE_BYTES, halves::MAX_HALF_BYTES, timers::among};
 
 /// The lengths of the gauges. The empty one shows that the peer answers at all.
 const GAUGES: [usize; 3] = [0, MAX_HALF_BYTES, MAX_MESSAGE_BYTES];
+/// The length of the two gauges that travel as a run. Each fits an MTU of 1,280, and together they exceed 1,500.
+pub(crate) const RUN_GAUGE: usize = 1000;
 /// So many answers to the empty gauge, with none to a longer one between, show that one to be too long.
 const MISSES: u8 = 5;
 const TRIES_PER_ROUND: u8 = 2 * MISSES;
@@ -27,6 +31,11 @@ pub(crate) struct PathMtu {
     half_misses: u8,
     /// Whether a long message has been sent since the last gauge.
     is_used: bool,
+    /// Whether there has been a run to send since the last round began.
+    has_runs: bool,
+    /// Whether a run of gauges is unanswered, and whether a lone one that followed it has been answered.
+    awaits_run: bool,
+    loses_runs: bool,
     /// How many this round has had.
     tries: u8,
     tried_at: Option<Duration>,
@@ -40,6 +49,12 @@ impl PathMtu {
         !self.fits()
     }
 
+    /// Whether several datagrams that are about to leave may be offloaded as one run.
+    pub(crate) fn takes_run(&mut self) -> bool {
+        (self.has_runs, self.is_used) = (true, true);
+        !self.loses_runs
+    }
+
     /// Whether the longest datagrams vanish.
     pub(crate) fn is_small(&self) -> bool {
         self.whole_misses >= MISSES
@@ -51,24 +66,32 @@ impl PathMtu {
     }
 
     /// The lengths of the gauges to send now. A path that fits gets one a round, and none while it is idle.
-    pub(crate) fn poll(&mut self, now: Duration, validators: usize) -> &'static [usize] {
+    pub(crate) fn poll(&mut self, now: Duration, validators: usize) -> Vec<usize> {
         let interval = match self.tries {
-            0 if self.fits() && !self.is_used => return &[],
+            0 if self.fits() && !self.is_used => return Vec::new(),
             0 => ROUND_INTERVAL.max(ROUND_INTERVAL_PER_VALIDATOR * validators as u32),
             _ => among(validators, TRY_INTERVAL, 2),
         };
         if self.tried_at.is_some_and(|at| now < at + interval) {
-            return &[];
+            return Vec::new();
         }
         let gauges: &[usize] =
             if self.tries == 0 && !self.is_small() { &[MAX_MESSAGE_BYTES] } else { &GAUGES };
+        let run: &[usize] =
+            if self.tries == 0 && mem::take(&mut self.has_runs) { &[RUN_GAUGE; 2] } else { &[] };
+        self.awaits_run |= !run.is_empty();
         (self.tries, self.tried_at, self.is_used) = ((self.tries + 1) % TRIES_PER_ROUND, Some(now), false);
-        gauges
+        [run, gauges].concat()
     }
 
     /// The peer has got a gauge of this length.
     pub(crate) fn on_answer(&mut self, length: usize) {
+        (self.awaits_run, self.loses_runs) = match length {
+            RUN_GAUGE => (false, false),
+            _ => (false, self.loses_runs || self.awaits_run),
+        };
         match length {
+            RUN_GAUGE => {}
             MAX_MESSAGE_BYTES => (self.has_fitted, self.whole_misses, self.half_misses) = (true, 0, 0),
             MAX_HALF_BYTES => self.half_misses = 0,
             _ => {
