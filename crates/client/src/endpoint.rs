@@ -25,7 +25,7 @@ use tokio::sync::OwnedSemaphorePermit;
 use tokio::time::{Instant, timeout};
 
 use crate::epochs_page::UnreadPage;
-use crate::limits::{RequestLimits, SUBMISSIONS, route_of};
+use crate::limits::{HANDOVERS, LONG_POLLS, RequestLimits, route_of};
 use crate::location::Location;
 use crate::transport::{Link, Outgoing, Pool};
 use crate::{BadUrl, Fault, Frames, Lines, Submitter, within};
@@ -282,9 +282,22 @@ impl Endpoint {
 
     /// Submits one transfer, and lets the validator wait up to `wait` for its receipt.
     pub async fn submit(&self, transfer: &Transfer, wait: Duration) -> Result<TransferStatus, Fault> {
+        let began = Instant::now();
+        // Only the wait for a receipt queues behind blocks. The transfer goes ahead, or it could expire here.
+        if self.limits.as_ref().is_some_and(|it| it.is_full(LONG_POLLS)) {
+            let _turn = self.turn(HANDOVERS).await;
+            match self.post_transfer(transfer, Duration::ZERO).await? {
+                TransferStatus::Pending { .. } => {}
+                outcome => return Ok(outcome),
+            }
+        }
+        let _turn = self.turn(LONG_POLLS).await;
         // Time in the queue counts, so all that are ahead of this one have ended their waits within `wait`.
-        let (began, _turn) = (Instant::now(), self.turn(SUBMISSIONS).await);
-        let wait = wait.saturating_sub(Duration::from_millis(began.elapsed().as_millis() as u64));
+        let queued = Duration::from_millis(began.elapsed().as_millis() as u64);
+        self.post_transfer(transfer, wait.saturating_sub(queued)).await
+    }
+
+    async fn post_transfer(&self, transfer: &Transfer, wait: Duration) -> Result<TransferStatus, Fault> {
         let mut json = Vec::new();
         tidewater_api::write_line(transfer, &mut json);
         let path = self.with_proof(format!("/v1/transfers?wait_ms={}", wait.as_millis()));

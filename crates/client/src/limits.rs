@@ -11,8 +11,9 @@ const USUAL_FILES: u64 = 1024;
 /// However many URLs there are.
 const LEAST_AT_ONE_URL: usize = 8;
 
-/// The route of single submissions, which wait for their blocks.
-pub(crate) const SUBMISSIONS: &str = "submissions";
+/// The routes of single submissions: those that wait for their blocks, and those that are answered at once.
+pub(crate) const LONG_POLLS: &str = "long polls";
+pub(crate) const HANDOVERS: &str = "handovers";
 
 /// One URL's limits. Each route has its own, so that what waits for a block holds up nothing else.
 #[derive(Debug)]
@@ -31,10 +32,17 @@ impl RequestLimits {
 
     /// Waits for a turn, first come first served. It ends when the result is dropped.
     pub(crate) async fn take(&self, route: &str) -> Option<OwnedSemaphorePermit> {
-        let most = (self.files * 3 / if route == SUBMISSIONS { 8 } else { 32 }).max(LEAST_AT_ONE_URL);
-        let turns =
-            self.routes.lock().entry(route.into()).or_insert_with(|| Semaphore::new(most).into()).clone();
-        turns.acquire_owned().await.ok()
+        self.turns(route).acquire_owned().await.ok()
+    }
+
+    pub(crate) fn is_full(&self, route: &str) -> bool {
+        self.turns(route).available_permits() == 0
+    }
+
+    fn turns(&self, route: &str) -> Arc<Semaphore> {
+        let share = if matches!(route, LONG_POLLS | HANDOVERS) { 16 } else { 32 };
+        let most = (self.files * 3 / share).max(LEAST_AT_ONE_URL);
+        self.routes.lock().entry(route.into()).or_insert_with(|| Semaphore::new(most).into()).clone()
     }
 }
 
@@ -59,29 +67,38 @@ mod tests {
 
     use axum::extract::RawQuery;
     use futures_util::future::join_all;
+    use tidewater_api::TransferStatus;
     use tidewater_chain::testing::TestChain;
     use tokio::sync::mpsc;
 
     use super::*;
     use crate::Endpoint;
 
-    /// Otherwise transfers that are never paid could hold every turn, one long poll after another.
+    /// A transfer that waited at home could expire there. And those that are never paid could hold every turn, one long poll
+    /// after another.
     #[tokio::test]
-    async fn time_in_the_queue_is_taken_off_a_submissions_wait_and_reads_pass_it() {
+    async fn a_submission_that_must_queue_is_handed_over_first_and_its_time_in_the_queue_counts() {
         let (queries, mut asked) = mpsc::unbounded_channel();
-        let note = move |RawQuery(query)| std::future::ready(queries.send(query).map_err(drop));
+        let test = TestChain::new(&[1]);
+        let (transfer, wait) = (test.transfer(0, 1, 1, 0, 9), Duration::from_millis(50));
+        let pending = TransferStatus::Pending { id: transfer.id(&test.chain.id()) };
+        let note = move |RawQuery(query): RawQuery| {
+            queries.send(query.unwrap_or_default()).unwrap();
+            std::future::ready(axum::Json(pending.clone()))
+        };
         let listener = tokio::net::TcpListener::bind("127.0.0.1:0").await.unwrap();
         let node =
             listener.local_addr().unwrap().to_string().parse::<Endpoint>().unwrap().limited(usize::MAX);
         tokio::spawn(async { axum::serve(listener, axum::Router::new().fallback(note)).await });
-        let (transfer, wait) = (TestChain::new(&[1]).transfer(0, 1, 1, 0, 9), Duration::from_millis(50));
-        let turns = join_all((0..LEAST_AT_ONE_URL).map(|_| node.turn(SUBMISSIONS))).await;
+        let turns = join_all((0..LEAST_AT_ONE_URL).map(|_| node.turn(LONG_POLLS))).await;
         let read_then_release = async {
+            let first = tokio::time::timeout(Duration::from_secs(20), asked.recv()).await;
+            assert_eq!(first, Ok(Some("wait_ms=0".into())), "the transfer has not left");
             let _ = node.status().await;
             tokio::time::sleep(wait).await;
             drop(turns);
         };
         let _ = tokio::join!(biased; node.submit(&transfer, wait), read_then_release);
-        assert_eq!([asked.try_recv(), asked.try_recv()], [Ok(None), Ok(Some("wait_ms=0".into()))]);
+        assert_eq!([asked.try_recv(), asked.try_recv()], [Ok(String::new()), Ok("wait_ms=0".into())]);
     }
 }
