@@ -21,7 +21,7 @@ Four validators and the client shared two cores of a busy machine. There was one
 
 **The fix in Rust, and so in Python,** has the same two changes, and differs in two ways.
 
-- The limits are shares of the process's limit on files: 3/8 for submissions and 3/32 for each other route, which is 384 and 96 of 1,024. A fixed 384 would hold a program that has raised its limit to about 1,100 single submissions a second.
+- The limits are shares of the process's limit on files: 3/8 for submissions, [in two halves](bug-545-payments-expired-in-the-queue.md), and 3/32 for each other route, which is 384 and 96 of 1,024. A fixed 384 would hold a program that has raised its limit to about 1,100 single submissions a second.
 - Time in the queue is taken off a submission's long poll. Otherwise transfers that are never paid could hold every turn, and the others would reach the front just as they time out.
 
 Only signing shares the question. `height` and `fee` still ask for themselves, so their answers are no older than the call. Streams of blocks, statements and batches take no turn, for their caller opens each on purpose.

@@ -69,6 +69,10 @@ export class Turns {
     this.#free = count;
   }
 
+  get isFull(): boolean {
+    return this.#free === 0;
+  }
+
   /** Waits for a turn, and gives the function that ends it. */
   async take(signal?: AbortSignal): Promise<() => void> {
     signal?.throwIfAborted();

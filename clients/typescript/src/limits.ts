@@ -18,8 +18,14 @@ export class RequestLimits {
   take(url: string, path: string, isPost: boolean, signal: AbortSignal): Promise<() => void> {
     // Without its query, and without each id, address and height.
     const route = path.replace(/\?.*/, "").replace(/\/(?![a-z]{1,16}(\/|$))[^/]+/g, "/*");
-    const key = `${isPost} ${route} ${url}`;
-    const most = Math.max(LEAST_AT_ONE_URL, Math.floor((isPost ? MOST_POSTS : MOST_READS) / this.urls));
-    return (this.#turns.get(key) ?? this.#turns.set(key, new Turns(most)).get(key)!).take(signal);
+    const most = Math.max(LEAST_AT_ONE_URL, Math.floor((isPost ? MOST_POSTS / 2 : MOST_READS) / this.urls));
+    const own = this.#turnsOf(`${isPost} ${route} ${url}`, most);
+    // Nearly all transfers go to one URL, and could expire in the queue for its share. So half of the turns are anyone's.
+    const common = isPost && own.isFull ? this.#turnsOf(route, MOST_POSTS / 2) : own;
+    return (common.isFull ? own : common).take(signal);
+  }
+
+  #turnsOf(key: string, most: number): Turns {
+    return this.#turns.get(key) ?? this.#turns.set(key, new Turns(most)).get(key)!;
   }
 }

@@ -44,6 +44,26 @@ test(
   },
 );
 
+test("the URL that gets the transfers is not held to an equal share of the turns", TIMEOUT, async (context) => {
+  let [arrived, letGo] = [0, () => {}];
+  const block = new Promise<void>((resolve) => (letGo = resolve));
+  const node: Node = async (url, request) => {
+    if (url.pathname === "/v1/transfers") {
+      if (++arrived === 20) letGo();
+      await block;
+    }
+    return nodeAt(60)(url, request);
+  };
+  // Among so many URLs the first has the least share.
+  const client = new Client(chain, await Promise.all(times(48, () => balancer(context, [node]))), {
+    patienceMs: 60_000,
+  });
+  const payments = times(20, () => client.submit(transfer, AbortSignal.timeout(12_000)).catch(() => {}));
+  await Promise.race([block, Promise.all(payments)]);
+  assert.ok(arrived >= 20, `only ${arrived} have left`);
+  await Promise.all(payments);
+});
+
 test(
   "reads that wait hold a bounded number of connections, and those in line can be given up",
   TIMEOUT,
