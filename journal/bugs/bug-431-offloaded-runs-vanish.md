@@ -6,7 +6,7 @@
 
 **The cause.** The offload was given up only on an error, and the gauges were lone datagrams, so they passed.
 
-**The fix.** While runs go to a peer, each round of gauges begins with a run of two, of 1,000 bytes each. If a lone gauge behind it is answered first, that peer gets lone datagrams until a later run of gauges is answered.
+**The fix.** While runs go to a peer, each round of gauges begins with a run of two, of 711 bytes each. At first they had 1,000, which a path with an MTU of 1,000 lost, so that its host made four times the sends. If a lone gauge behind it is answered first, that peer gets lone datagrams until a later run of gauges is answered.
 A peer of 0.3.0 answers a gauge of any length, so no version is new.
 
 One miss is enough, where the MTU takes five: a false alarm costs only system calls, for one peer and one round, and a true one stops blocks.

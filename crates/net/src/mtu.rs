@@ -12,8 +12,8 @@ use crate::{MAX_MESSAGE_BYTES, halves::MAX_HALF_BYTES, timers::among};
 
 /// The lengths of the gauges. The empty one shows that the peer answers at all.
 const GAUGES: [usize; 3] = [0, MAX_HALF_BYTES, MAX_MESSAGE_BYTES];
-/// The length of the two gauges that travel as a run. Each fits an MTU of 1,280, and together they exceed 1,500.
-pub(crate) const RUN_GAUGE: usize = 1000;
+/// The length of the two gauges that travel as a run. Each fits wherever a half does, and together they exceed 1,500.
+pub(crate) const RUN_GAUGE: usize = MAX_HALF_BYTES - 1;
 /// So many answers to the empty gauge, with none to a longer one between, show that one to be too long.
 const MISSES: u8 = 5;
 const TRIES_PER_ROUND: u8 = 2 * MISSES;

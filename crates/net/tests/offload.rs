@@ -12,6 +12,9 @@ use std::{
 
 use tidewater_net::{Arrival, Network, Priority, Recipients, UdpWire, Wire};
 
+/// The path is as narrow as a link allows, and that alone must not cost it the offload.
+const LONGEST_DATAGRAM: usize = 743;
+
 struct Platform {
     wire: UdpWire,
     loses_runs: AtomicBool,
@@ -21,7 +24,7 @@ struct Platform {
 
 impl Wire for Platform {
     fn send(&self, peer: u16, address: SocketAddr, run: &[u8], segment_bytes: usize) -> io::Result<()> {
-        if run.len() > segment_bytes && self.loses_runs.load(SeqCst) {
+        if segment_bytes > LONGEST_DATAGRAM || (run.len() > segment_bytes && self.loses_runs.load(SeqCst)) {
             return Ok(());
         }
         self.runs.fetch_add(usize::from(run.len() > 2 * segment_bytes), SeqCst);
