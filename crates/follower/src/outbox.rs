@@ -23,6 +23,8 @@ const PATIENCE_BLOCKS: Height = 4;
 const MAX_DOUBLINGS: usize = 3;
 /// Of the transfers that sources have turned away, each block lets twice as many be sent again as it holds, and so many more.
 const LEAST_RETRIES: usize = 512;
+/// A block with fewer transfers had room for more: under congestion a leader's limit can fall to twice this.
+const NEARLY_EMPTY: usize = 16;
 const BUSY: Admission = Admission::Busy { retry_after: Duration::from_millis(400) };
 
 struct Pending {
@@ -107,7 +109,7 @@ pub(crate) struct Outbox {
     preferred: SourceId,
     /// How many of those that were turned away the next review may send.
     retries: usize,
-    /// How many blocks with room have passed overdue transfers by, since one of ours was final.
+    /// How many blocks have passed overdue transfers by, since the last that had one of ours or may have been full.
     unpaid_blocks: Height,
 }
 
@@ -196,23 +198,22 @@ impl Outbox {
 
     pub(crate) fn on_final(&mut self, block: &Block) {
         self.retries += LEAST_RETRIES + 2 * block.body().ids().len();
-        if !self.pending.is_empty() {
-            let before = self.len();
+        let before = self.len();
+        if before > 0 {
             block.body().ids().iter().for_each(|id| self.remove(id));
-            if self.len() < before {
-                self.unpaid_blocks = 0;
-            }
+        }
+        // An overloaded chain is no fault of a source's.
+        if self.len() < before || block.body().ids().len() >= NEARLY_EMPTY {
+            self.unpaid_blocks = 0;
         }
     }
 
     /// Comes after a review. While a transfer is overdue, it says how often all sources have had their turns with none of ours paid.
-    ///
-    /// Only blocks that `had_room` count, for an overloaded chain is no fault of a source's.
-    pub(crate) fn count_unpaid_rounds(&mut self, had_room: bool) -> u64 {
+    pub(crate) fn count_unpaid_rounds(&mut self) -> u64 {
         if !self.pending.values().any(|it| it.sends > 1) {
             return 0;
         }
-        self.unpaid_blocks += Height::from(had_room);
+        self.unpaid_blocks += 1;
         self.unpaid_blocks / (PATIENCE_BLOCKS * (self.links.0.len() as Height + 1))
     }
 
@@ -356,14 +357,23 @@ mod tests {
     }
 
     #[test]
-    fn only_blocks_with_room_that_pass_an_overdue_transfer_by_count_against_the_sources() {
+    fn only_nearly_empty_blocks_that_pass_an_overdue_transfer_by_count_against_the_sources() {
         let mut rig = Rig::new(1);
-        let rounds_after =
-            |rig: &mut Rig, had_room| (0..16).map(|_| rig.outbox.count_unpaid_rounds(had_room)).last();
+        let rounds_after = |rig: &mut Rig, size: u128| {
+            let (id, tip) = (rig.test.chain.id(), *rig.ledger.tip());
+            let others = Vec::from_iter((1..=size).map(|it| rig.test.transfer(0, 1, 1, it, 200)));
+            let block = Block::seal(&id, tip.slot + 1, &tip, 1, Body::from(&Batch::new(&id, others)));
+            let rounds = (0..16).map(|_| {
+                rig.outbox.on_final(&block);
+                rig.outbox.count_unpaid_rounds()
+            });
+            rounds.max()
+        };
         rig.submit(0);
-        assert_eq!(rounds_after(&mut rig, true), Some(0));
+        assert_eq!(rounds_after(&mut rig, 1), Some(0));
         rig.wait(4);
-        assert_eq!([false, true].map(|had_room| rounds_after(&mut rig, had_room)), [Some(0), Some(2)]);
+        // A congested leader's block can be full with 32.
+        assert_eq!([32, 1].map(|size| rounds_after(&mut rig, size)), [Some(0), Some(2)]);
     }
 
     #[test]

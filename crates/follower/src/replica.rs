@@ -135,8 +135,8 @@ impl Replica {
         self.outbox.admit(&self.ledger, batch)
     }
 
-    pub(crate) fn count_unpaid_rounds(&mut self, had_room: bool) -> u64 {
-        self.outbox.count_unpaid_rounds(had_room)
+    pub(crate) fn count_unpaid_rounds(&mut self) -> u64 {
+        self.outbox.count_unpaid_rounds()
     }
 
     /// What each source is to be sent now.
