@@ -630,6 +630,7 @@ The first 47 are numbered by their harm, worst first. Those that are still open 
 - [429. A core dump had the secret keys](bugs/bug-429-keys-in-core-dumps.md)
 - [430. With a large routing table, one dead peer stopped a validator's sending](bugs/bug-430-large-routing-table.md)
 - [431. If offloaded sends vanished, blocks stopped, and all said "Healthy"](bugs/bug-431-offloaded-runs-vanish.md)
+- [432. One slow path fills the socket for all peers](bugs/bug-432-slow-path-fills-the-socket.md): open
 - [433. A start among 1,200 slow names ran out of files](bugs/bug-433-slow-names-took-all-files.md)
 - [434. A follower passed transfers to itself, and stayed healthy](bugs/bug-434-follower-relayed-to-itself.md)
 - [435. A validator tried only the first address of a name](bugs/bug-435-only-the-first-address.md)
@@ -650,6 +651,8 @@ The first 47 are numbered by their harm, worst first. Those that are still open 
 - [511. `receipt` finished a transfer with an equal payment's receipt](bugs/bug-511-lookup-took-an-equal-payment.md)
 - [512. `transfer` ignored a signal after a duplicate, and paid](bugs/bug-512-signal-lost-after-a-duplicate.md)
 - [513. A key that had left could attest a height](bugs/bug-513-retired-key-attested-a-height.md)
+- [545. Payments expired in the client's own queue](bugs/bug-545-payments-expired-in-the-queue.md)
+- [546. A sound follower was unhealthy in an overload](bugs/bug-546-sound-follower-unhealthy-in-an-overload.md)
 - [525. A long hole in the tree of history was never mended](bugs/bug-525-long-hole-in-the-tree.md)
 - [526. An upgrade could be a chain's last change](bugs/bug-526-upgrade-without-the-history.md)
 - [527. `enact` called upgraded validators old, and pointed to `--force`](bugs/bug-527-laggard-makes-all-look-old.md)
