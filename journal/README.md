@@ -134,6 +134,7 @@ A page called *attacked* tells of an attempt to break a design, and is listed af
 - [Validators that move, or sit behind NAT](moving.md): following a peer without letting anyone steer its traffic
 - [Protocol versions](versions.md): why there are two numbers, and what a rolling upgrade cost
 - [Links that move, and the latest rules, attacked](links-attacked.md): dead neighbours, silent name servers, and five more
+- [The fixes of bugs 430 to 436, attacked](network-fixes-attacked.md): three finds, and what the gauge of runs costs
 - [Pacing every fan-out](pacing.md): why half-idle machines dropped datagrams
 - [Junk in slots that have not begun, and bans that end](junk-ahead.md): why early pieces wait
 - [Telling a validator that it is banned](told-of-a-ban.md): one bit in the answer to a ping
