@@ -4,7 +4,7 @@ from typing import TYPE_CHECKING, Any
 
 from epochs import epoch_of
 from formats import is_in_history, root
-from record import NEVER, S
+from record import NEVER, Record, S
 
 if TYPE_CHECKING:
     from judge import Judge
@@ -46,6 +46,14 @@ def history(j: "Judge") -> None:
         proof = q["body"].get("proof") or q["body"].get("receipt", {}).get("block")
         if proof and "history" in proof.get("finality", {}):
             j.answer("D91", q["validator"], q["at_us"], is_in_history(proof, j.g.block_hash, roots), f"{q['path']} has a false path of history")
+
+
+def may_have_retired(r: Record, height: int, at: int) -> bool:
+    """Whether an epoch had begun by then in which keys with 40% of the stake at that height have a smaller share."""
+    old = r.epochs[r.epoch_at_height(height)].stakes()
+    later = (it.stakes() for it, began in zip(r.epochs[1:], r.boundaries, strict=True) if it.first_height > height and began <= at)
+    total = sum(old.values())
+    return any(5 * sum(stake for node, stake in old.items() if new.get(node, 0) * total < stake * sum(new.values())) >= 2 * total for new in later)
 
 
 def newcomers_and_leavers(j: "Judge") -> None:

@@ -13,6 +13,15 @@ class Members(Side):
         if self.plan.get("changes"):
             self.repeat(4, self.ask, "epochs", node, "/v1/epochs")
 
+    def do_old_receipt(self) -> None:
+        """Pays now, and verifies the receipt only when the last change has taken effect."""
+
+        def wait() -> None:
+            while self.slot < len(self.plan["changes"]) * 10**10 + 10 and not self.over.wait(0.2):
+                pass
+
+        self.pay("script", before_verify=wait)
+
     def do_old_keys(self) -> None:
         """Whoever has every key that has left, and one member's, tries to give that member all the stake."""
         changes, folder = self.plan["changes"], self.dir / "old-keys"

@@ -75,8 +75,8 @@ class Merchants(Reads):
         """A new account, with the least balance."""
         receiver = Ed25519PrivateKey.generate().public_key().public_bytes_raw()
         while True:
-            key = Ed25519PrivateKey.from_private_bytes(self.secret())
-            payment = struct.pack("<32s32sQ16sQ", key.public_key().public_bytes_raw(), receiver, self.genesis.least, os.urandom(16), self.height + 20)
+            key, expires = Ed25519PrivateKey.from_private_bytes(self.secret()), self.height + min(20, self.genesis.window - 4)
+            payment = struct.pack("<32s32sQ16sQ", key.public_key().public_bytes_raw(), receiver, self.genesis.least, os.urandom(16), expires)
             transfer = payment + key.sign(self.genesis.message(b"transfer", payment))
             if self.ask("own", random.choice(self.honest), "/v1/transfers?wait_ms=3000", transfer)[0] == 200:
                 return str(address(receiver))
