@@ -153,8 +153,9 @@ class Operators(Side):
 
     def do_go_back(self) -> None:
         """Puts the old program back, and deletes the new anchor of the one validator that has been upgraded, and is down."""
-        (anchor,) = (path for path in Path("/run/tidewater").iterdir() if path.is_file() and not path.suffix)
-        anchor.unlink()
+        if (anchors := Path("/run/tidewater")).exists():  # The lab of 0.3.0 names a place for them that both programs use.
+            (anchor,) = (path for path in anchors.iterdir() if path.is_file() and not path.suffix)
+            anchor.unlink()
         (self.out / "old-programs/old").replace(self.out / "old-programs/tidewater")
         self.note("install", is_old=True)
 
