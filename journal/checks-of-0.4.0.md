@@ -5,7 +5,7 @@ A model that wrote none of the product ran [the promise check](../promises/check
 
 ## What ran
 
-24 of the 68 older scenarios, and one new one. The product changed meanwhile, so there are three builds.
+24 of the 68 older scenarios, and one new one. The product changed meanwhile, so there are three builds. The TypeScript client was that of the first throughout.
 
 | build | protocol | runs |
 |---|---|---|
