@@ -280,6 +280,7 @@ A page called *attacked* tells of an attempt to break a design, and is listed af
 - [Tests that raced the clock](racy-tests.md): what starved cores and pauses showed, a fault of the follower, and what is still timed
 - [Fuzzing](fuzzing.md): every decoder
 - [What the fixes since 0.2.0 cost the main job](cost-of-the-fixes.md)
+- [What protocol 3 and the one door cost it](cost-of-the-one-door.md)
 - [Reviewing the speed work](reviewing-the-speed-work.md): a model review of the shortcuts that right answers rest on, and two forgeries by retired keys
 - [Proving the field code](proving-the-field-code.md): the proof, the fuzzing and the model review of our signature arithmetic
 - [What readers suspected of votes, restarts and stalls](suspected-votes.md): six suspicions, and one that is still undecided

@@ -106,7 +106,7 @@ Piece 1 comes first. 2 to 5 can then be built side by side, and must be measured
 We think that the sketch's tail is the backlog of its first seconds, before anyone trails, and what slow homes still owe. Pieces 4 and 5 are for that.
 
 **The price.** With 35% trailing, only a fifth to a quarter of the blocks are final in one round. With 19%, all still are. And **the slow fall up to 19 s behind,** where today the chain waits for them, so they break the promise of two seconds at their own API.
-Piece 5 shortens that. A machine that cannot even execute the blocks will never keep the promise, so either it holds only for validators that call themselves healthy, or the chain must keep to their pace. That must be decided before piece 1 lands.
+Piece 5 shortens that. A machine that cannot even execute the blocks will never keep the promise, so either it holds only for validators that call themselves healthy, or the chain must keep to their pace. We choose the first. The promise already allows a fifth of the stake to be down, and one that trails counts among those, as long as it says that it is unhealthy and sends its clients away. To keep its pace is the collapse that we set out to end.
 
 ### What 19% of liars can do
 
