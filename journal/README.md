@@ -671,3 +671,4 @@ The first 47 are numbered by their harm, worst first. Those that are still open 
 - [537. A forged change at one source silenced the honest ones](bugs/bug-537-a-rival-change-silences-the-sources.md)
 - [538. With a trusted hash that is set too soon, a sleeper can lack both words](bugs/bug-538-too-few-for-either-word.md)
 - [539. A few leaked keys can complete the honest votes for a skipped block](bugs/bug-539-leaked-keys-complete-old-votes.md)
+- [555. A follower's failed core passed for a hung disk](bugs/bug-555-a-failed-core-passed-for-a-hung-disk.md)

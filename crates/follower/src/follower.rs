@@ -137,7 +137,10 @@ impl Follower {
 
         let (halt, (stop, stopped)) = (Arc::<Halt>::default(), oneshot::channel::<()>());
         let mut threads = Threads { handle: handle.clone(), stop: Some(stop), running: Vec::new() };
-        threads.running.push(halt.spawn("core", move || core.run(inputs))?);
+        // A core that fails amid a write would pass for a hung disk, and the status would go on answering.
+        let disk_work = core.disk_work.clone();
+        let run_core = move || core.run(inputs).inspect_err(|_| disk_work.end());
+        threads.running.push(halt.spawn("core", run_core)?);
         let stored = archive.clone();
         threads.running.push(halt.spawn("sources", move || work.until(stored, questions, stopped))?);
         let (blocks, backend) = (archive.clone(), handle.clone());

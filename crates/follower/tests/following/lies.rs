@@ -110,6 +110,8 @@ async fn it_stops_at_a_final_block_that_breaks_the_rules() {
     stage.world.add(vec![stage.world.test.transfer(99, 1, 5, 0, 9)]);
     let endpoint = stage.endpoint();
     eventually("it stops", async || endpoint.status().await.err()).await;
+    tokio::time::sleep(tidewater_server::PATIENCE).await;
+    assert!(endpoint.status().await.is_err(), "a core that has failed is taken for a hung disk");
     let error = stage.follower.take().unwrap().stop().unwrap_err();
     assert!(error.to_string().contains("height 4 is proven final"), "{error}");
 }
