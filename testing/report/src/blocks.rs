@@ -4,12 +4,13 @@ use std::fmt::{self, Display, Formatter};
 
 use rayon::prelude::*;
 use serde::Serialize;
-use tidewater_chain::{Chain, Header, Slot};
+use tidewater_chain::{Chain, Header, Slot, ValidatorId};
 use tidewater_scenario::clock::{Micros, to_seconds};
 use tidewater_scenario::plan::Plan;
 
 use super::history::History;
 use super::measure::Spans;
+use super::phases::{self, Ends};
 use super::split::Times;
 use super::summary::figure;
 
@@ -37,6 +38,8 @@ pub(super) struct Journey {
     pub(super) held_max_ms: Option<f64>,
     /// From a validator's own vote until the block was final there.
     pub(super) voting_p50_ms: Option<f64>,
+    #[serde(skip)]
+    pub(super) ends: Vec<(ValidatorId, Ends)>,
 }
 
 pub(super) fn measure(
@@ -49,12 +52,18 @@ pub(super) fn measure(
     let journey = |(_, header): &(Micros, Header)| {
         let (block, leader) = (header.id(&chain.id()), chain.leader(header.slot));
         let closed_us = *times[usize::from(leader)].closed.get(&block)?;
-        let (mut held, mut voting) = (Vec::new(), Vec::new());
+        let (mut held, mut voting, mut all_ends) = (Vec::new(), Vec::new(), Vec::new());
         for (id, times) in plan.ids().zip(times).filter(|(id, _)| plan.is_honest(*id)) {
             let held_us = times.held.get(&block).copied();
             let during = closed_us..held_us.unwrap_or(Micros::MAX - 1);
             if history.was_up(id, &during) && !history.was_cut_off(plan, id, &during) {
                 held.push(held_us.map_or(Micros::MAX, |at_us| at_us.saturating_sub(closed_us)));
+                let [executed, voted] = [&times.executed, &times.voted].map(|it| it.get(&block).copied());
+                let arrived = times.rebuilt.get(&block.slot).copied().or(held_us);
+                all_ends.push((
+                    id,
+                    phases::ends(closed_us, [arrived, executed, voted, times.final_at(block.slot)]),
+                ));
                 let ends = times.voted.get(&block).zip(times.final_at(block.slot));
                 voting.extend(ends.map(|(voted_us, final_us)| final_us.saturating_sub(*voted_us)));
             }
@@ -69,6 +78,7 @@ pub(super) fn measure(
             held_p99_ms: held.percentile_ms(99.0),
             held_max_ms: held.percentile_ms(100.0),
             voting_p50_ms: Spans::new(voting).percentile_ms(50.0),
+            ends: all_ends,
         })
     };
     let by_block: Vec<_> = finals.par_iter().filter_map(journey).collect();

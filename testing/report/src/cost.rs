@@ -37,6 +37,8 @@ pub(super) struct Cost {
     pub(super) received_datagrams_per_transfer: Option<f64>,
     /// Cores by the name of the thread, for the mean validator.
     pub(super) cores_by_thread: Named,
+    /// How many of those threads could have run, and had no core.
+    pub(super) queued_by_thread: Named,
     /// How much each counter rose, over all validators.
     pub(super) counters: Named,
     pub(super) by_validator: Vec<Spender>,
@@ -49,6 +51,8 @@ pub(super) struct Spender {
     pub(super) validator: ValidatorId,
     pub(super) seconds: f64,
     pub(super) cores: f64,
+    /// How long its threads waited for a core.
+    pub(super) queued_s: f64,
     pub(super) rss_growth_mb: Option<f64>,
     pub(super) disk_bytes_per_transfer: Option<f64>,
     pub(super) counters: Named,
@@ -111,6 +115,7 @@ pub(super) fn measure(
     let (samples, of_followers): (Vec<_>, Vec<_>) =
         read_samples(dir)?.into_iter().partition(|sample| plan.ids().contains(&sample.validator));
     let (mut spenders, mut moments, mut threads) = (BTreeMap::new(), BTreeMap::new(), Named::new());
+    let mut queued = Named::new();
     let during = |pair: &&[Sample]| {
         is_one_life(&pair[0], &pair[1]) && load.contains(&pair[0].at_us.midpoint(pair[1].at_us))
     };
@@ -125,6 +130,9 @@ pub(super) fn measure(
         spender.cores += (busy_s - spender.cores * seconds) / spender.seconds;
         add(&mut spender.counters, counted.clone(), 1.0);
         add(&mut threads, rises(&before.thread_ms, &after.thread_ms), 0.001);
+        let waits = rises(&before.queued_ms, &after.queued_ms);
+        spender.queued_s += waits.clone().map(|(_, ms)| ms / 1000.0).sum::<f64>();
+        add(&mut queued, waits, 0.001);
         let moment: &mut Moment = moments.entry(after.at_us.saturating_sub(load.start) / SECOND).or_default();
         (moment.samples, moment.rss_mb_max) = (moment.samples + 1.0, moment.rss_mb_max.max(after.rss_mb));
         moment.disk_mb_max = moment.disk_mb_max.max(after.disk_mb);
@@ -177,6 +185,7 @@ pub(super) fn measure(
             .reduce(f64::max),
         follower_rss_mb_max: of_followers.iter().map(peak_mb).reduce(f64::max),
         cores_by_thread: threads.into_iter().map(|(name, busy_s)| (name, busy_s / seconds)).collect(),
+        queued_by_thread: queued.into_iter().map(|(name, waited_s)| (name, waited_s / seconds)).collect(),
         counters,
         by_validator,
         usage: moments.into_iter().map(finish).collect(),

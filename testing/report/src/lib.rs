@@ -12,6 +12,7 @@ mod machines;
 mod markup;
 pub mod measure;
 mod opening;
+mod phases;
 pub mod record;
 mod skips;
 mod slots;
@@ -88,6 +89,8 @@ pub struct Report {
     spread: blocks::Spread,
     #[serde(flatten)]
     upload: upload::Upload,
+    #[serde(flatten)]
+    phases: phases::Phases,
     split: Vec<split::Stage>,
     split_transfers: u64,
     seconds: Vec<Second>,
@@ -134,6 +137,9 @@ impl Report {
         let sick_hosts = if sick_file.exists() { files::read_json(&sick_file)? } else { BTreeMap::new() };
         let is_near_boundary =
             |at_us| history.boundaries_us.iter().any(|it| it.abs_diff(at_us) <= NEAR_BOUNDARY_US);
+        let spread = blocks::measure(plan, &chain, &history, &times, &slots.finals);
+        let ends = Vec::from_iter(spread.by_block.iter().map(|block| block.ends.clone()));
+        let (tcp, machines) = machines::measure(plan, dir)?;
         let mut report = Self {
             seed: plan.scenario.seed,
             validators: plan.founders().len(),
@@ -156,7 +162,7 @@ impl Report {
             void: send_lag_p99_ms.is_some_and(|lag_ms| lag_ms > MAX_SEND_LAG_MS),
             absent: absent::find(plan, &history, dir, &sick_hosts)?,
             sick_hosts,
-            tcp: machines::measure(plan, dir)?,
+            tcp,
             violations: checked.violations,
             promises: checked.promises,
             backlog: traffic.backlog(load.start, &seconds),
@@ -167,7 +173,8 @@ impl Report {
             by_step: steps(plan, &slots, &traffic, &cost, load.start),
             client_counts: traffic.counts.clone(),
             skips: skips::measure(plan, &chain, &history, &slots.finals),
-            spread: blocks::measure(plan, &chain, &history, &times, &slots.finals),
+            spread,
+            phases: phases::measure(plan, &ends, &cost, &machines),
             upload: upload::measure(plan, &chain, &cost, &slots.finals),
             slots,
             split,

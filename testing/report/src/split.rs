@@ -42,8 +42,8 @@ pub(super) struct Times {
     forwarded: HashMap<u64, Micros>,
     queued: HashMap<u64, Micros>,
     pub(super) closed: HashMap<BlockId, Micros>,
-    rebuilt: HashMap<Slot, Micros>,
-    executed: HashMap<BlockId, Micros>,
+    pub(super) rebuilt: HashMap<Slot, Micros>,
+    pub(super) executed: HashMap<BlockId, Micros>,
     /// When it had all of a block, from its pieces or by its hash.
     pub(super) held: HashMap<BlockId, Micros>,
     pub(super) voted: HashMap<BlockId, Micros>,

@@ -156,6 +156,7 @@ impl Display for Report {
             writeln!(f, "growth   memory {memory} MB at most; disks {} bytes a transfer", disks.join(", "))?;
         }
         writeln!(f, "threads  {}", threads.join(", "))?;
+        writeln!(f, "{}", self.phases)?;
         writeln!(f, "split    {} (ms, mean/slowest 1%)", stages.join(", "))?;
         f.write_str(&self.verdict())
     }

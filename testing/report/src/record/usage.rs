@@ -28,6 +28,9 @@ pub struct Sample {
     pub disk_mb: f64,
     /// Processor time by the name of the thread, less any number.
     pub thread_ms: BTreeMap<String, f64>,
-    /// The counters of `/metrics` that are not zero, if it answered.
+    /// How long those threads could have run, and had no core.
+    #[serde(default)]
+    pub queued_ms: BTreeMap<String, f64>,
+    /// The counters of `/metrics` that are not zero, with the number and the time of its syncs, if it answered.
     pub counters: Option<BTreeMap<String, f64>>,
 }

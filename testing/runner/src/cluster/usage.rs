@@ -77,16 +77,28 @@ async fn sample(api: Api, validator: ValidatorId, pid: u32, data: PathBuf) -> Op
         kilobytes.parse::<f64>().ok().map(|kilobytes| kilobytes / 1024.0)
     };
     let (rss_mb, peak_rss_mb) = (megabytes("VmRSS:")?, megabytes("VmHWM:").unwrap_or(0.0));
-    let mut thread_ms = BTreeMap::new();
-    for (name, ms) in files::list(&dir.join("task"), "").ok()?.iter().filter_map(|task| name_and_cpu_ms(task))
-    {
+    let (mut thread_ms, mut queued_ms) = (BTreeMap::new(), BTreeMap::new());
+    for task in files::list(&dir.join("task"), "").ok()? {
+        let Some((name, ms)) = name_and_cpu_ms(&task) else { continue };
         let role = name.trim_end_matches(|c: char| c.is_ascii_digit() || c == '-');
         *thread_ms.entry(role.to_owned()).or_default() += ms;
+        *queued_ms.entry(role.to_owned()).or_default() += ms_without_a_core(&task).unwrap_or(0.0);
     }
     let scrape = async { api.get(validator, "/metrics").timeout(SCRAPE_PATIENCE).send().await?.text().await };
     let counters = scrape.await.ok().map(|text| counters(&text));
     let disk_mb = bytes_on_disk(&data) as f64 / 1e6;
-    Some(Sample { at_us, validator, pid, cpu_ms, rss_mb, peak_rss_mb, disk_mb, thread_ms, counters })
+    Some(Sample {
+        at_us,
+        validator,
+        pid,
+        cpu_ms,
+        rss_mb,
+        peak_rss_mb,
+        disk_mb,
+        thread_ms,
+        queued_ms,
+        counters,
+    })
 }
 
 /// Blocks are counted, not lengths, as by du(1). A file that goes meanwhile counts for nothing.
@@ -103,12 +115,19 @@ fn name_and_cpu_ms(dir: &Path) -> Option<(String, f64)> {
     Some((name.to_owned(), ticks as f64 * 1000.0 / rustix::param::clock_ticks_per_second() as f64))
 }
 
+/// The second field of a thread's `schedstat` is in nanoseconds.
+fn ms_without_a_core(task: &Path) -> Option<f64> {
+    let times = fs::read_to_string(task.join("schedstat")).ok()?;
+    Some(times.split_whitespace().nth(1)?.parse::<f64>().ok()? / 1e6)
+}
+
 fn counters(metrics: &str) -> BTreeMap<String, f64> {
     let counter = |line: &str| {
         let (series, value) = line.strip_prefix("tidewater_")?.rsplit_once(' ')?;
         let value: f64 = value.parse().ok().filter(|value| *value > 0.0)?;
         let (name, labels) = series.split_at(series.find('{').unwrap_or(series.len()));
-        Some((format!("{}{}", name.strip_suffix("_total")?, labels.replace('"', "")), value))
+        let of_syncs = ["sync_seconds_sum", "sync_seconds_count"].contains(&name).then_some(name);
+        Some((format!("{}{}", name.strip_suffix("_total").or(of_syncs)?, labels.replace('"', "")), value))
     };
     metrics.lines().filter_map(counter).collect()
 }
