@@ -50,6 +50,7 @@ export function offerUntilRefused<T>(
   tip: Tip,
   offer: (api: Api, least?: number) => Promise<T>,
   signal: AbortSignal,
+  raceAfterMs?: number,
 ): Promise<T> {
   const { validators } = tip;
   const { till, patienceMs } = validators.options;
@@ -86,7 +87,7 @@ export function offerUntilRefused<T>(
   };
   // If time runs out meanwhile, the first refusals are the last that was heard.
   const doubted = new Map<string, Error>();
-  return validators.ask(question, signal, till ? [...HOPEFUL, ...REFUSALS] : HOPEFUL).catch((error) => {
+  return validators.ask(question, signal, till ? [...HOPEFUL, ...REFUSALS] : HOPEFUL, raceAfterMs).catch((error) => {
     throw error instanceof Unanswered ? new Unanswered(new Map([...doubted, ...error.failures])) : error;
   });
 }

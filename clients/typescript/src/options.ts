@@ -1,7 +1,7 @@
 // What a client is made with. A mistake here is the program's, so it is a `TypeError`.
 
 export interface Options {
-  /** How long a validator may be silent before the next is asked too. Three slots by default. */
+  /** How long a validator may be silent before the next is asked too. Three slots by default, and for a transfer up to a quarter less. */
   patienceMs?: number;
   /** How long a call may take. By default 300 slots and at least two minutes, in which a transfer normally is final or expires. */
   timeoutMs?: number;

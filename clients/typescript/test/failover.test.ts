@@ -192,6 +192,22 @@ test("nor does a quick height", async (context) => {
   assert.equal(transfers, 1);
 });
 
+test("after a quick receipt, a late one is raced at three quarters of the patience", async (context) => {
+  let [transfers, timers] = [0, [] as unknown[]];
+  const real = setTimeout;
+  context.mock.method(globalThis, "setTimeout", (end: () => void, ms: number) => {
+    const isPatience = transfers > 0 && ms >= 0.75 * PATIENT.patienceMs && ms <= PATIENT.patienceMs;
+    if (isPatience) timers.push(ms);
+    return real(end, isPatience && timers.length === 1 ? 0 : ms);
+  });
+  const tiring: Script = (path) => (transfers++ ? paused(path) : honest(path));
+  const merchant = await client(context, [tiring, honest].map(onSubmit), PATIENT);
+  await merchant.submit(receipt.transfer);
+  timers = [];
+  assert.deepEqual(await merchant.submit(receipt.transfer), receipt);
+  assert.equal(timers[0], 0.75 * PATIENT.patienceMs);
+});
+
 test("a liar's `pending` does not hold up the search for a block", async (context) => {
   const lacking: Script = async (path) =>
     path === "/v1/status" ? [200, { chain_id: chain.id }] : refusal("not_found");

@@ -13,12 +13,14 @@ use crate::epoch_survey::Survey;
 use crate::failover::{Heard, Roster, optional, until};
 use crate::heights::{Floor, HeightQuestion};
 use crate::stretches::has_gap;
+use crate::usual_wait::UsualWait;
 use crate::{Blocks, CachingVerifier, Endpoint, Epochs, Error, Fault, ProvenBlock, Stretches, check_proof};
 
 /// How long a client waits.
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]
 pub struct Timing {
-    /// When a validator has been silent for this long, the next is asked too.
+    /// When a validator has been silent for this long, the next is asked too. For a transfer that is up to a quarter sooner, if
+    /// receipts have lately been quick.
     pub patience: Duration,
     /// The most that one request may take, or one page of a long proof. Once a till has one current height, it waits three
     /// eighths of this at most for others.
@@ -58,6 +60,7 @@ pub struct Client {
     pub(crate) floor: Arc<Floor>,
     pub(crate) height_question: Arc<parking_lot::Mutex<Option<HeightQuestion>>>,
     pub(crate) prepared: Arc<parking_lot::Mutex<Prepared>>,
+    pub(crate) usual_wait: Arc<UsualWait>,
     pub(crate) timing: Timing,
     pub(crate) at_till: bool,
 }
@@ -80,6 +83,7 @@ impl Client {
             survey: Arc::default(),
             height_question: Arc::default(),
             prepared: Arc::default(),
+            usual_wait: Arc::default(),
             timing,
             at_till: false,
         }

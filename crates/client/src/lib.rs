@@ -76,6 +76,7 @@ mod stretches;
 mod submit;
 mod ties;
 mod transport;
+mod usual_wait;
 mod verifier;
 mod watch;
 mod webhook;

@@ -6,11 +6,11 @@ use std::time::Duration;
 
 use tidewater_api::{Code, TransferStatus};
 use tidewater_chain::{AccountKey, Address, Hash, Height, Payment, Receipt, Reference, Transfer, Verifier};
-use tokio::time::{sleep, timeout};
+use tokio::time::{Instant, sleep, timeout};
 
 use crate::duplicates::own_receipt;
 use crate::failover::{Heard, until};
-use crate::{Client, Endpoint, Error, Fault};
+use crate::{Client, Endpoint, Error, Fault, Timing};
 
 /// How many blocks [`Client::sign`] gives a transfer: a minute, at 400 ms.
 pub const VALIDITY_BLOCKS: u64 = 150;
@@ -154,9 +154,13 @@ impl Client {
         };
         // Once some validator holds the transfer, another's "insufficient funds" settles nothing.
         let is_over = |heard: &_| !taken.load(Relaxed) && is_refusal(heard);
+        let timing = Timing { patience: self.usual_wait.patience(self.timing.patience), ..self.timing };
+        let began = Instant::now();
         let receipt = tokio::select! {
             biased;
-            receipt = self.offer_until_refused(&self.timing, &offer, &heard, is_over) => receipt,
+            receipt = self.offer_until_refused(&timing, &offer, &heard, is_over) => {
+                receipt.inspect(|_| self.usual_wait.note(began.elapsed()))
+            }
             found = expiry => Some(found.ok_or(Error::Expired(expires))?),
             () = sleep(self.timing.submit) => None,
         };

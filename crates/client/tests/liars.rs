@@ -127,6 +127,23 @@ async fn one_that_sits_on_a_transfer_loses_its_place_though_its_receipt_comes_fi
 }
 
 #[tokio::test]
+async fn after_quick_receipts_a_late_one_is_raced_before_the_patience_is_over() {
+    static RECEIPTS: AtomicUsize = AtomicUsize::new(0);
+    let spoil_later = |receipt: &mut Receipt| receipt.index += u32::from(RECEIPTS.fetch_add(1, Relaxed) > 0);
+    let (quick, paused) = (
+        Conduct { receipt: spoil_later, ..Conduct::default() },
+        Conduct { paused: true, ..Conduct::default() },
+    );
+    let client = client(&[quick, paused, Conduct::default()]).await;
+    let patience = Duration::from_secs(12);
+    let client = client.with_timing(Timing { patience, request: patience * 8, submit: patience * 8 });
+    assert!(client.submit(&paid(1, 0)).await.is_ok());
+    let began = std::time::Instant::now();
+    assert_eq!(client.submit(&paid(2, 0)).await.ok(), receipt_of(&paid(2, 0)));
+    assert!((patience / 4 * 3..patience).contains(&began.elapsed()), "it took {:?}", began.elapsed());
+}
+
+#[tokio::test]
 async fn a_quick_height_does_not_win_back_a_place() {
     static TRANSFERS: AtomicUsize = AtomicUsize::new(0);
     let spoil = |receipt: &mut Receipt| receipt.index += 1 + TRANSFERS.fetch_add(1, Relaxed) as u32;
