@@ -5,6 +5,7 @@ import { isBytes } from "@noble/hashes/utils.js";
 import { bech32m } from "@scure/base";
 import { string, type Codec } from "./codec.js";
 import { ensure } from "./errors.js";
+import { RECENT_ADDRESSES, remembering } from "./recent.js";
 
 const PREFIX = "tide";
 const CHARACTERS = 63;
@@ -16,9 +17,13 @@ export function addressOf(key: Uint8Array): Address {
 }
 
 /** The public key of an address. If it is mistyped, this throws `Invalid`, in words for whoever typed it. */
-export function keyOf(address: string): Uint8Array {
+export const keyOf = (address: string): Uint8Array => decodeOnce(string.read(address)).slice();
+
+const decodeOnce = remembering(RECENT_ADDRESSES, decode);
+
+function decode(address: string): Uint8Array {
   const rule = (holds: unknown, detail: string) => ensure(holds, "Malformed", detail);
-  const isHex = /^(0x)?[0-9a-fA-F]{64}$/.test(string.read(address));
+  const isHex = /^(0x)?[0-9a-fA-F]{64}$/.test(address);
   rule(!isHex, "this is hex, which has no checksum to catch a typo; ask for the address that begins with tide1");
   rule(/^tide1/i.test(address), "this is not an address, which begins with tide1");
   rule(
@@ -36,7 +41,7 @@ export type Address = string;
 export const Address: Codec<Address> = {
   read(json) {
     const address = string.read(json);
-    keyOf(address);
+    decodeOnce(address);
     return address.toLowerCase();
   },
   bytes: keyOf,

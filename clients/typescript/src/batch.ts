@@ -9,7 +9,7 @@ import { audit, ensureAncestor } from "./expiry.js";
 import { REFUSALS } from "./failover.js";
 import { Hash, Receipt, type BlockId, type FinalityProof, type Transfer } from "./formats.js";
 import type { Api, Json } from "./http.js";
-import { checkInclusion, growLevels, leaf, pathIn } from "./merkle.js";
+import { checkInclusion, growLevels, leaf, pathIn, sharedNodes } from "./merkle.js";
 import { inTurns } from "./steps.js";
 import { ABRIDGED } from "./stretches.js";
 import type { Ties } from "./ties.js";
@@ -29,6 +29,7 @@ export class Batch {
   readonly #chain: Chain;
   readonly #open: Map<Hash, Transfer>;
   readonly #settled = new Map<Hash, Receipt | Expired>();
+  readonly #parentOf = sharedNodes();
   readonly #reasons = new Map<Hash, Reason>();
   /** For each failure of a whole offer, what that node said of each transfer. */
   readonly #codes = new WeakMap<Error, Map<Hash, string>>();
@@ -123,7 +124,7 @@ export class Batch {
     ensure(block, "WrongBlock", "a receipt came without its block");
     const transfer = { payment: sent.payment, signature: line.signature ?? sent.signature };
     const receipt = { ...Receipt.read({ transfer, index: line.index, path: line.path, block: outline(block) }), block };
-    checkInclusion(this.#chain, receipt);
+    checkInclusion(this.#chain, receipt, this.#parentOf);
     this.#note(id, receipt);
   }
 

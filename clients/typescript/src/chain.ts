@@ -41,6 +41,16 @@ type Kind = (typeof KINDS)[number];
 /** A payment, whose sender may be left to its signer. */
 export type Unsigned = Required<Order> & { expires: number; sender?: string };
 
+/** Each transfer's id and signature when that passed. One that was signed here is not checked again to be sent. */
+const wellSigned = new WeakMap<Transfer, string>();
+
+/** A copy whose signature needs no second check. */
+export function copyTransfer(transfer: Transfer): Transfer {
+  const [copy, passed] = [Transfer.read(transfer), wellSigned.get(transfer)];
+  if (passed) wellSigned.set(copy, passed);
+  return copy;
+}
+
 const message = (kind: Kind, chainId: Hash, value: Uint8Array) =>
   join([utf8ToBytes(`tidewater/${kind}`), hexToBytes(chainId), value]);
 
@@ -103,8 +113,6 @@ export class Chain {
   readonly genesis: Genesis;
   /** That of the genesis. */
   readonly totalStake: bigint;
-  /** What each transfer held when its signature passed. One that was signed here is not checked again to be sent. */
-  readonly #wellSigned = new WeakMap<Transfer, string>();
   #epochs: Epoch[];
   #rival?: Invalid;
 
@@ -299,8 +307,7 @@ export class Chain {
 
   #signed(signer: Signer, payment: Payment, signature: RawSignature): Transfer {
     const transfer = { payment, signature: readSignature(signature) };
-    if (isAccountOf(signer, payment.sender))
-      this.#wellSigned.set(transfer, this.transferId(payment) + transfer.signature);
+    if (isAccountOf(signer, payment.sender)) wellSigned.set(transfer, this.transferId(payment) + transfer.signature);
     ensure(this.isSigned(transfer), "BadSignature", "the signer gave no Ed25519 signature by the key of its address");
     return transfer;
   }
@@ -309,9 +316,9 @@ export class Chain {
     const { payment, signature } = Transfer.read(transfer);
     const message = this.#paymentMessage(payment);
     const contents = hash(message) + signature;
-    if (this.#wellSigned.get(transfer) === contents) return true;
+    if (wellSigned.get(transfer) === contents) return true;
     const isValid = edVerify(signature, message, bytesToHex(keyOf(payment.sender)));
-    if (isValid) this.#wellSigned.set(transfer, contents);
+    if (isValid) wellSigned.set(transfer, contents);
     return isValid;
   }
 

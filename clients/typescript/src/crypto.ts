@@ -6,6 +6,7 @@ import { bytesToHex, concatBytes, hexToBytes, isBytes, randomBytes } from "@nobl
 import { addressOf, keyOf } from "./address.js";
 import { attempt, ensure } from "./errors.js";
 import type { VoteKey } from "./keys.js";
+import { RECENT_ADDRESSES, remembering } from "./recent.js";
 
 export const VOTE_TAG = "BLS_SIG_BLS12381G1_XMD:SHA-256_SSWU_RO_POP_";
 export const POSSESSION_TAG = "BLS_POP_BLS12381G1_XMD:SHA-256_SSWU_RO_POP_";
@@ -40,13 +41,11 @@ const pointOf = (address: string) => attempt(() => ed25519.Point.fromBytes(keyOf
 /** Whether anyone can sign for this address, with no key. The chain pays no such address. */
 export const hasSmallOrder = (address: string): boolean => pointOf(address)?.isSmallOrder() ?? false;
 
+const isSafe = remembering(RECENT_ADDRESSES, (address) => pointOf(address)?.isSmallOrder() === false);
+
 /** Exactly one secret must be able to spend from a receiver's address: it is a point, and not one of small order. */
 export function checkReceiver(address: string): void {
-  ensure(
-    pointOf(address) && !hasSmallOrder(address),
-    "UnsafeAddress",
-    "money sent there would be lost or free to take",
-  );
+  ensure(isSafe(address), "UnsafeAddress", "money sent there would be lost or free to take");
 }
 
 const trueAddresses = new WeakMap<object, string>();

@@ -1,9 +1,10 @@
 // Cuts a stream of transfers into batches. A signed transfer is running out of time, so none waits here for long.
 
 import type { Outcome } from "./batch.js";
+import { copyTransfer } from "./chain.js";
 import { sleep, unlessAborted } from "./deadline.js";
 import { attempt } from "./errors.js";
-import { Transfer } from "./formats.js";
+import type { Transfer } from "./formats.js";
 
 /** A browser sends all of a request before it reads, and the answers to so many wait in the sockets' buffers. */
 const BATCH_TRANSFERS = 1_000;
@@ -14,7 +15,7 @@ const GATHERING_MS = 500;
 
 /** A malformed one is refused later, in its turn. */
 const copyOf = (transfer: Transfer): Transfer =>
-  attempt(() => Transfer.read(transfer)) ?? attempt(() => structuredClone(transfer)) ?? ({} as Transfer);
+  attempt(() => copyTransfer(transfer)) ?? attempt(() => structuredClone(transfer)) ?? ({} as Transfer);
 
 /**
  * Gives `settle` the transfers in batches, a few at once, and reads more only as there is room.
