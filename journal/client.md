@@ -95,3 +95,8 @@ build and after a debug build:
 Under the lab's load of 20,000 transfers a second (four validators, 200 ms slots, one run), a search of 151 blocks at
 honest validators took 0.56 s before and 0.62 s after. With the dripper first it took 1.7 s after. That says nothing
 of before: with such short slots its pauses counted as silence, and the search took 3.7 s.
+
+## Racing a late receipt
+
+Among 1,200, [the slowest 1% spent half their wait at a slow home](where-the-time-goes.md). The clients turned to a second node after three slots. Now a single transfer is raced after one and a half times the median of the last 15 waits, and no sooner than three quarters of that patience: 900 ms at the usual slot, which is about a sound chain's p99.
+A lower floor would send a sound chain's ordinary tail twice. A batch still waits six slots, for its copy is costly. The gain is at most 300 ms for a late transfer, and was measured only with the lab's clients, which have a like rule.

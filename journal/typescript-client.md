@@ -58,3 +58,16 @@ well-signed transfer. But they also showed where the schema was loose when this 
 And by hand: the pattern of `amount` allows `007` and 2^64, which the server refuses.
 
 Since then the numbers are `uint64`, the body is optional, and the pattern refuses `007`. It still allows 2^64.
+
+## Paying many
+
+`submitMany` paid about 300 a second. A profile showed that most of it was done twice. One payer sent 3,000 transfers to 3,000 new receivers on a devnet, on a crowded machine, so these are µs of processor for each, and not rates.
+
+| | µs |
+|---|---|
+| before | 6,945; 6,629 |
+| a copy keeps the knowledge that its signature is good; an address is decoded and checked once; a batch's paths share their hashes | 2,819, under the profiler |
+| and `sign` keeps the expanded key, which the library derives at each call | **1,812; 1,976** |
+
+Alone, the second check of the signature had cost 3,100, and the second derivation about 700. **That is 3.6 times as many, and about 1,100 a second on a quiet core by proportion, so 3,000 is missed.** What is left is one multiplication and one square root in `BigInt`, which only native code or WebAssembly would cut.
+WebCrypto could make the nonce's point, from a random seed. We did not try it: such a scalar is clamped, and a biased nonce leaks the key.

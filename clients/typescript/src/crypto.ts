@@ -70,15 +70,20 @@ export class Account {
   }
 
   sign(message: Uint8Array): string {
-    return bytesToHex(ed25519.sign(message, this.#seed));
+    return this.#signWith((prefix) => prefix, message);
   }
 
   /** @internal A signature that no other call gives: that of RFC 8032, with random bytes mixed into its secret nonce. */
   signHedged(message: Uint8Array): string {
+    return this.#signWith((prefix) => sha256(concatBytes(prefix, randomBytes(32))), message);
+  }
+
+  /** The library's `sign` would derive the public key again each time, which is half of its work. */
+  #signWith(secretOf: (prefix: Uint8Array) => Uint8Array, message: Uint8Array): string {
     const { prefix, scalar, pointBytes } = (this.#expanded ??= ed25519.utils.getExtendedPublicKey(this.#seed));
     const { BASE, Fn } = ed25519.Point;
     const scalarOf = (...parts: Uint8Array[]) => Fn.create(bytesToNumberLE(sha512(concatBytes(...parts))));
-    const nonce = scalarOf(sha256(concatBytes(prefix, randomBytes(32))), message);
+    const nonce = scalarOf(secretOf(prefix), message);
     const commitment = BASE.multiply(nonce).toBytes();
     const response = Fn.add(nonce, Fn.mul(scalarOf(commitment, pointBytes, message), scalar));
     return bytesToHex(concatBytes(commitment, Fn.toBytes(response)));
