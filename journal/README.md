@@ -65,6 +65,7 @@ A page called *attacked* tells of an attempt to break a design, and is listed af
 - [Protocol 3 and the root of history, attacked](protocol-3-attacked.md): an upgrade that could be the last change, and what held
 - [Readers across epochs](readers-across-epochs.md): when clients fetch changes, what they remember, and what retired keys can do
 - [Readers and retired keys](readers-and-retired-keys.md): ties in the place of a vote, a grace before the boundary, and renewal
+- [Retiring every committee](retiring-every-committee.md): why any change does, and what no reader can do
 - [The readers, attacked](readers-attacked.md): four faults in the grace, and what held
 - [Fees and issuing](fees-and-issuing.md): where the rules live, when the most fee is fixed, and how to type 12.50
 
@@ -639,9 +640,14 @@ The first 47 are numbered by their harm, worst first. Those that are still open 
 - [434. A follower passed transfers to itself, and stayed healthy](bugs/bug-434-follower-relayed-to-itself.md)
 - [435. A validator tried only the first address of a name](bugs/bug-435-only-the-first-address.md)
 - [441 to 443, and 445. Dates of several widths, a consent that needed a key file, and two false messages](bugs/bug-441-small-faults-for-merchants.md)
-- [437 to 440. Four failures in containers and on other kernels that named no cause](bugs/bug-437-causes-that-were-hidden.md)
+- [437. As a first process, `watch` and `init` ignored SIGTERM](bugs/bug-437-causes-that-were-hidden.md)
+- [438. `confirm` on a container's host said that no validator was running](bugs/bug-438-confirm-from-the-host.md)
+- [439. A refused certificate named no cause](bugs/bug-439-unknown-issuer.md)
+- [440. Among very many validators, strangers got no socket of their own](bugs/bug-440-filter-too-long.md)
 - [436. The Python and TypeScript clients opened sockets without bound](bugs/bug-436-sockets-without-bound.md)
-- [443, 444, 446 and 447. A hand-over of nothing, a silent fee, one round of `solo`, and anchors that stayed](bugs/bug-444-small-faults-left-over.md)
+- [443 and 444. A hand-over of nothing, and a silent fee](bugs/bug-444-small-faults-left-over.md)
+- [446. `solo` could measure only one round](bugs/bug-446-one-round-of-solo.md)
+- [447. Each devnet left its anchors behind](bugs/bug-447-devnet-left-anchors.md)
 - [448. `pay` ignored `--restored yes`, and paid a line again](bugs/bug-448-restored-was-ignored.md)
 - [460. A fence that was logged again moved into the next epoch](bugs/bug-460-a-repeated-fence-crosses-a-boundary.md)
 - [461. A validator served a forged copy of `shares/`](bugs/bug-461-a-forged-copy-of-the-shares.md)

@@ -11,7 +11,7 @@
 | A root of numbers in each header | Free for all, but a change to what is valid, which protocols 1 and 2 would lack. Not built |
 | **Signed barriers if they suffice, and else the sender's transfer** | Small chains need no money, and on large ones the user has a remedy: put the least balance and a fee in the account |
 
-A fifth of the stake includes an honest validator, whose barrier covers every block that was final before the challenge. So the lowest height that a fifth has signed at or below is an upper bound, and a liar's high height holds nothing up. A receipt bounds it by the block before its own.
+The quorum has since [become 60%](bugs/bug-513-retired-key-attested-a-height.md), because a fifth of a past committee may have left. A fifth of the stake includes an honest validator, whose barrier covers every block that was final before the challenge. So the lowest height that a fifth has signed at or below is an upper bound, and a liar's high height holds nothing up. A receipt bounds it by the block before its own.
 
 The run tries the barriers once before it waits, so that the margin after the period's end has room for one question only. The answer's height, plus the slots since the question by the monotonic clock, must be inside that margin. That replaced the unsigned barrier and the survey of heights there.
 

@@ -17,7 +17,7 @@ A stream returns the node's own certificates, so a follower stores what validato
 
 A height needs no tie. If the keys are honest it is true. If they have retired, the chain has passed every height of their epoch. So signing never waits for a tie.
 
-One case is no longer checked. A committee that is replaced but not retired is believed by its signatures, as the present one is. To forge its blocks takes over a fifth of the present stake.
+At first a committee that was replaced by less than 40% was still believed by its signatures. We thought that forging its blocks took over a fifth of the present stake, and [were wrong](retiring-every-committee.md).
 
 ## Between the announcement and the boundary
 
@@ -35,7 +35,7 @@ The old committee must be believed then, and no tie exists yet. But its keys can
 The longer of the monotonic and the wall clock counts, so a machine that was suspended does not resume its grace.
 `restore` has no such limit. It is needed in just such a stall, and the validator ties each block by itself.
 
-**What is left.** The grace outlasts the boundary by up to ten seconds, or with one node by as long as the blocks that were left when it last heard a true height. A reader whose honest nodes all lag gets a longer one from them. Keys must leak within that time, and the reader must hear no honest node that is up to date. In 0.3.0 honest nodes that were `busy` stopped such a forgery, and dead ones never did. [The attack](readers-attacked.md) narrowed this, and limited the majority to a day.
+**What is left.** The grace outlasts the boundary by up to ten seconds, or with one node by as long as the blocks that were left when it last heard a true height. A reader whose honest nodes all lag gets a longer one from them. Keys must leak within that time, and the reader must hear no honest node that is up to date. In 0.3.0 honest nodes that were `busy` stopped such a forgery, and dead ones never did. [The attack](readers-attacked.md) narrowed this, and limited the majority to a day, and [later](bugs/bug-492-a-majority-revived-a-retirement.md) to twice the time that a change takes.
 A committee that only the sum of several changes retires is believed until the reader learns that the last has begun, or its grace ends.
 
 ## Asking everyone first

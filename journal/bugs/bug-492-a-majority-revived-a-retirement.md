@@ -4,8 +4,9 @@
 
 **The cause.** A healthy majority that names the boundary renewed the grace, however long ago the change was announced. An old list of nodes is mostly the leavers'.
 
-**The fix.** A majority counts only until a day after the boundary was due, by the announcement's date. Retired keys can choose the date in their own proof, so it only ever refuses a grace. An hour would be tighter, but leavers that switch off too soon stall the chain in just this time, and every follower would then wait for the boundary.
+**The first fix** let a majority count until a day after the announcement's date, which left that day open.
 
-**What is left.** That first day. A barrier that a fifth of the *coming* committee signs would end it, and give a reader with a file its receipts too, but one node seldom holds a fifth.
+**The fix.** A majority can begin no grace, and can make none longer than it was when a node first told of the change: twice the time that a change takes. So a change from a file has none, and the announcement's date is no longer read for this.
+It costs time. With such a file, or after a longer stall, receipts wait for the boundary of a change that overturns the committee. A barrier that a fifth of the *coming* committee signs would spare that, but a client's nodes seldom hold a fifth.
 
-**The test.** `no_majority_of_nodes_makes_a_retirement_pending_that_was_announced_long_ago` failed before, in Rust and TypeScript. The one for the first day is an expected failure.
+**The test.** `no_majority_of_nodes_makes_a_retirement_pending_that_was_announced_long_ago` failed before, in Rust and TypeScript. The one for the first day was an expected failure, and passes.

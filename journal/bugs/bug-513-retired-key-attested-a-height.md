@@ -11,4 +11,5 @@ So a fifth of any past committee passed [the proof of freshness](../proof-of-fre
 
 **Test.** `a_key_that_has_left_attests_no_height_of_its_old_epoch` fails without that.
 
-**What is left.** Nodes that replay an old epoch, with a fifth of that epoch's keys, to a clock that has gone back to that very moment.
+**The rest.** Nodes could still replay an old epoch, with a fifth of its keys, to a client that had seen no later block and whose clock had gone back to that moment. So barriers now count only with 60% of the stake, as a receipt does.
+To answer a new challenge then takes an overturned committee, against a client that has missed its retirement, which is the limit of every proof. Where the nodes hold less, the sender pays itself 1, and an empty one ends `undecided`. The test is `a_third_of_an_old_committee_attests_no_height_…`.

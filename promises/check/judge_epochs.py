@@ -49,11 +49,10 @@ def history(j: "Judge") -> None:
 
 
 def may_have_retired(r: Record, height: int, at: int) -> bool:
-    """Whether an epoch had begun by then in which keys with 40% of the stake at that height have a smaller share."""
+    """Whether an epoch had begun by then with other members or stakes than those at that height."""
     old = r.epochs[r.epoch_at_height(height)].stakes()
     later = (it.stakes() for it, began in zip(r.epochs[1:], r.boundaries, strict=True) if it.first_height > height and began <= at)
-    total = sum(old.values())
-    return any(5 * sum(stake for node, stake in old.items() if new.get(node, 0) * total < stake * sum(new.values())) >= 2 * total for new in later)
+    return any(new != old for new in later)
 
 
 def newcomers_and_leavers(j: "Judge") -> None:

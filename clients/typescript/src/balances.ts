@@ -5,7 +5,7 @@ import { hasCode, Problem } from "./errors.js";
 import { BalanceProof, type Header } from "./formats.js";
 import type { Api } from "./http.js";
 import { ensureReached, type Tip } from "./tip.js";
-import type { Verifier } from "./retirement.js";
+import { believesSnapshot, type Verifier } from "./retirement.js";
 import { checkBalance, type ProvenBalance } from "./verify.js";
 
 /** A validator that has no snapshot, or only an earlier one, will have the next. */
@@ -51,7 +51,7 @@ export class Balances {
       await epochs.coverSlot(api, proof.snapshot.manifest.header.slot);
       await this.tip.refreshEpochs();
       // No hash ties a snapshot to the present, so one of retired keys is only waited out.
-      if (!this.verifier.believes(proof.snapshot.manifest.header)) throw new Problem("catching_up");
+      if (!believesSnapshot(this.verifier, proof.snapshot.manifest.header)) throw new Problem("catching_up");
       const answer = checkBalance(this.verifier, address, proof);
       epochs.note(proof.snapshot.manifest.header);
       return answer;
@@ -76,7 +76,7 @@ export class Balances {
     }
     // A slow node may have shown a rival, or that a quick one's signers had retired.
     chain.checkNoRival();
-    const stands = (header: Header) => chain.isInside(header) && this.verifier.believes(header);
+    const stands = (header: Header) => chain.isInside(header) && believesSnapshot(this.verifier, header);
     const kept = [...answers.values()].filter(({ proof }) => stands(proof.snapshot.manifest.header));
     // The keys of an epoch that has ended may have leaked.
     const wanted = since === undefined ? Math.max(this.tip.floor, epochs.leastHeight) : least;

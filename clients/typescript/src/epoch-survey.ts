@@ -29,7 +29,7 @@ export class EpochSurvey {
 
   /** A majority has just given its epochs for another call. That will not do if it may be of the very keys that retire. */
   onMajority(height: number): void {
-    if (!this.epochs.present.isRetiring) this.#last = { elapsedMs: stopwatch(), height };
+    if (!this.epochs.present.isOverturning) this.#last = { elapsedMs: stopwatch(), height };
   }
 
   /** Twice in the time that a change takes, and from the boundary on of one that retires the present committee. */
@@ -50,7 +50,7 @@ export class EpochSurvey {
       const status = await this.#statusWhenFree(api);
       heard.set(api.url, status);
       // It may lack a change, or have retired keys, and must not cut short the wait for the others.
-      if (status.healthy === false || this.epochs.present.isRetiring) throw new Problem("catching_up");
+      if (status.healthy === false || this.epochs.present.isOverturning) throw new Problem("catching_up");
     });
     const [statuses, latest] = [[...heard.values()], this.epochs.chain.epochs.at(-1)!];
     if (!heard.size) return;

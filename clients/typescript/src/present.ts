@@ -3,24 +3,24 @@
 // keys can replay those minutes for ever after, with any dates, so a reader counts them down on its own clock.
 
 import { boundaryAfter, type Chain, type Epoch } from "./chain.js";
+import type { Header } from "./formats.js";
 import { MOST_SILENCE_MS } from "./http.js";
-import { isRetiredBy } from "./retirement.js";
+import { isOverturnedBy, isRetiredBy } from "./retirement.js";
 import { stopwatch } from "./stopwatch.js";
-import { timeBounds } from "./time.js";
 
 /** A reader that has only one node's word allows so many slots for each block before a boundary, since some are skipped. */
 const SLOTS_PER_BLOCK = 2;
-
-/** No majority of a reader's nodes can make a boundary later than this, for they may all be the leavers'. */
-const LONGEST_STALL_MS = 24 * 3_600_000;
 
 /** All clients of a chain share what they know of it. */
 const all = new WeakMap<Chain, Present>();
 
 export class Present {
   #begun = 0;
-  /** For how long an epoch may be taken as yet to begin. One that no node has told of has no grace. */
-  #grace?: { epoch: Epoch; elapsedMs: () => number; grantedMs: number; isAgreed: boolean };
+  /**
+   * For how long an epoch may be taken as yet to begin. One that no node has told of has no grace. No majority of a
+   * reader's nodes can ask for more than the `mostMs` that it had at first, for they may all be the leavers'.
+   */
+  #grace?: { epoch: Epoch; elapsedMs: () => number; grantedMs: number; mostMs: number; isAgreed: boolean };
 
   private constructor(readonly chain: Chain) {}
 
@@ -41,13 +41,17 @@ export class Present {
 
   /** The same, or the next once its grace is over. */
   get epoch(): Epoch {
-    const [latest, grace] = [this.chain.epochs.at(-1)!, this.#grace];
-    return grace?.epoch === latest && grace.elapsedMs() < grace.grantedMs ? this.begun : latest;
+    return this.#leftMs > 0 ? this.begun : this.chain.epochs.at(-1)!;
   }
 
   /** Whether the latest change retires the committee of `begun`. */
   get isRetiring(): boolean {
     return isRetiredBy(this.begun, this.chain.epochs.at(-1)!);
+  }
+
+  /** Whether it overturns that committee too. */
+  get isOverturning(): boolean {
+    return isOverturnedBy(this.begun, this.chain.epochs.at(-1)!);
   }
 
   onBegun({ number }: Epoch): void {
@@ -56,12 +60,27 @@ export class Present {
 
   /** A node has just shown the latest change. One that lies could as well have hidden it. */
   onLearned(): void {
-    this.#grant(Infinity, false);
+    this.#grant(this.#spanMs(this.#mostSlots));
+  }
+
+  /**
+   * Takes a header whose certificates are good. Unless its committee is being overturned, an honest validator has voted
+   * for it, so its date tells when the boundary was still to come. So does the announcement's.
+   */
+  onCertified(certified: Header): void {
+    const block = this.chain.epochs.at(-1)!.proof?.block;
+    if (!block || !this.isRetiring || this.isOverturning) return;
+    const announced = ("suffix" in block ? block.suffix : block.reconfiguration).header;
+    for (const { slot, height, time } of [certified, announced]) {
+      const slots = Math.min(SLOTS_PER_BLOCK * this.blocksLeftAt(height), this.#mostSlots);
+      const leftMs = this.#spanMs(slots) - Math.abs(Date.now() - time.unix_ms);
+      if (this.chain.epochAt(slot) === this.begun && leftMs > this.#leftMs) this.#grant(leftMs);
+    }
   }
 
   /** A node says that it has come to `height`. It may be too busy to prove that, so only a majority outweighs it. */
   onClaimed(height: number): void {
-    if (this.blocksLeftAt(height) === 0 && !this.#grace?.isAgreed) this.#grace = undefined;
+    if (this.blocksLeftAt(height) === 0 && this.#grace?.isAgreed === false) this.#grace.grantedMs = 0;
   }
 
   /** The chain is proven to have come to `height`. */
@@ -69,10 +88,10 @@ export class Present {
     this.#limit(SLOTS_PER_BLOCK * this.blocksLeftAt(height));
   }
 
-  /** No node has claimed more than `height`. If that `isAgreed`, the boundary is still so far off, unless a day has passed. */
+  /** No node has claimed more than `height`. If that `isAgreed`, the boundary is still so far off. */
   onHeights(height: number, isAgreed: boolean): void {
-    if (isAgreed && !this.#isLongPast) this.#grant(this.blocksLeftAt(height), true);
-    else if (this.isRetiring) this.#limit(this.blocksLeftAt(height));
+    if (isAgreed && this.#grace) Object.assign(this.#grace, { grantedMs: this.#grace.mostMs, isAgreed });
+    if (this.isRetiring) this.#limit(this.blocksLeftAt(height));
   }
 
   /** Until the latest epoch's first block. */
@@ -80,21 +99,18 @@ export class Present {
     return Math.max(0, this.chain.epochs.at(-1)!.firstHeight - height);
   }
 
-  /** Retired keys can date their own proof of a change as they like, so a date can only refuse a grace. */
-  get #isLongPast(): boolean {
-    const block = this.chain.epochs.at(-1)!.proof?.block;
-    if (!block) return true;
-    const { header } = "suffix" in block ? block.suffix : block.reconfiguration;
-    return Date.now() - timeBounds(header.time).latest_ms > this.#spanMs(this.#mostSlots) + LONGEST_STALL_MS;
+  get #leftMs(): number {
+    const grace = this.#grace;
+    return grace?.epoch === this.chain.epochs.at(-1)! ? Math.max(0, grace.grantedMs - grace.elapsedMs()) : 0;
   }
 
   get #mostSlots(): number {
     return SLOTS_PER_BLOCK * boundaryAfter(this.chain, 1);
   }
 
-  #grant(slots: number, isAgreed: boolean): void {
-    const grantedMs = this.#spanMs(Math.min(slots, this.#mostSlots));
-    this.#grace = { epoch: this.chain.epochs.at(-1)!, elapsedMs: stopwatch(), grantedMs, isAgreed };
+  #grant(grantedMs: number): void {
+    const epoch = this.chain.epochs.at(-1)!;
+    this.#grace = { epoch, elapsedMs: stopwatch(), grantedMs, mostMs: grantedMs, isAgreed: false };
   }
 
   #limit(slots: number): void {

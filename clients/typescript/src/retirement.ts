@@ -1,5 +1,6 @@
-// Whose signatures still prove a block. Keys that have left the committee may leak, so once a later epoch has begun, a
-// block that such keys could have signed counts only if hashes tie it to that epoch.
+// Whose signatures still prove a block. Keys that have left the committee may leak, and a few are enough to complete the
+// honest votes for a block that was skipped. So once any other committee has begun, the old one is retired, and its blocks
+// count only if hashes tie them to the present. It is overturned too if such keys could sign by themselves.
 
 import type { Chain, Epoch } from "./chain.js";
 import type { Committee } from "./committee.js";
@@ -36,9 +37,13 @@ function mayForge(past: Committee, present: Committee): boolean {
 /** By the present and the past committee. A verdict sorts a committee, and every receipt needs one. */
 const verdicts = new WeakMap<Committee, Map<Committee, boolean>>();
 
-/** Whether the signatures of the committee of `epoch` prove nothing once `present` has begun. */
-export function isRetiredBy(epoch: Epoch, present: Epoch): boolean {
-  if (epoch.number >= present.number || epoch.committee.id === present.committee.id) return false;
+/** Whether the certificates of the committee of `epoch` prove no block once `present` has begun. */
+export const isRetiredBy = (epoch: Epoch, present: Epoch): boolean =>
+  epoch.number < present.number && epoch.committee.id !== present.committee.id;
+
+/** Whether they then need no honest vote, and so vouch neither for a date nor for a snapshot. */
+export function isOverturnedBy(epoch: Epoch, present: Epoch): boolean {
+  if (!isRetiredBy(epoch, present)) return false;
   const known = verdicts.get(present.committee) ?? new Map<Committee, boolean>();
   verdicts.set(present.committee, known);
   if (!known.has(epoch.committee)) known.set(epoch.committee, mayForge(epoch.committee, present.committee));
@@ -48,15 +53,22 @@ export function isRetiredBy(epoch: Epoch, present: Epoch): boolean {
 /** What every check of a block is given. */
 export interface Verifier {
   readonly chain: Chain;
-  /** Whether good signatures prove the `certified` header. `finality` is the untrusted JSON that holds them. */
-  believes(certified: Header, finality?: unknown): boolean;
+  /** The epoch by which it is judged who has retired. */
+  present(): Epoch;
+  /** Whether hashes tie the block that this untrusted JSON has certificates for. */
+  hasTied?(finality: unknown): boolean;
 }
 
+/** Whether good certificates prove the `certified` header. `finality` is the untrusted JSON that holds them. */
+export const believes = (verifier: Verifier, certified: Header, finality?: unknown): boolean =>
+  verifier.hasTied?.(finality) || !isRetiredBy(verifier.chain.epochAt(certified.slot), verifier.present());
+
+/** No honest validator attests to a false snapshot, so there are no honest signatures to complete. */
+export const believesSnapshot = (verifier: Verifier, { slot }: Header): boolean =>
+  !isOverturnedBy(verifier.chain.epochAt(slot), verifier.present());
+
 /** With nobody to ask, every known change counts as begun. */
-export const offline = (chain: Chain): Verifier => ({
-  chain,
-  believes: ({ slot }) => !isRetiredBy(chain.epochAt(slot), chain.epochs.at(-1)!),
-});
+export const offline = (chain: Chain): Verifier => ({ chain, present: () => chain.epochs.at(-1)! });
 
 /** It believes retired keys too. That is enough only where something else ties the block to the present. */
-export const bySignatures = (chain: Chain): Verifier => ({ chain, believes: () => true });
+export const bySignatures = (chain: Chain): Verifier => ({ chain, present: () => chain.epochs[0]! });

@@ -10,7 +10,7 @@ import type { Question } from "./failover.js";
 import { FinalityProof, type BlockId, type Header } from "./formats.js";
 import type { Api } from "./http.js";
 import type { Present } from "./present.js";
-import { bySignatures, isRetiredBy, offline, type Verifier } from "./retirement.js";
+import { believes, bySignatures, isRetiredBy, offline, type Verifier } from "./retirement.js";
 import { inTurns } from "./steps.js";
 import { ABRIDGED, type Stretches } from "./stretches.js";
 import { certifiedBy, checkProof, lastHeaderOf, outline } from "./verify.js";
@@ -42,8 +42,12 @@ export class Ties implements Verifier {
     return this.stretches.epochs.present;
   }
 
-  believes({ slot }: Header, finality?: unknown): boolean {
-    return this.#tied.has(finality as object) || !isRetiredBy(this.chain.epochAt(slot), this.#present.epoch);
+  present(): Epoch {
+    return this.#present.epoch;
+  }
+
+  hasTied(finality: unknown): boolean {
+    return this.#tied.has(finality as object);
   }
 
   /** Makes the `proof` that `api` sent whole, and ties it. The caller must still check it, with this as the verifier. */
@@ -68,12 +72,14 @@ export class Ties implements Verifier {
   /** Ties the block that an unchecked `proof` has certificates for, if it needs that. */
   async tie(source: Api, proof: unknown): Promise<void> {
     const [certified, { finality }, present] = [lastHeaderOf(proof), readObject(proof), this.#present.epoch];
-    if ("history" in readObject(finality) || this.believes(certified, finality)) return;
+    if ("history" in readObject(finality) || believes(this, certified, finality)) return;
     // Only a holder of keys can make us look.
     await inTurns(
       checkProof(bySignatures(this.chain), { header: certified, descendants: [], finality }),
       source.signal,
     );
+    this.#present.onCertified(certified);
+    if (believes(this, certified)) return;
     const { height } = certified;
     const byPath = async (api: Api) => this.chain.blockId((await this.#path(api, height)).header);
     const byHeaders = async (api: Api) => (await this.#ancestry(api, height, present)).find(api, height);
@@ -158,10 +164,10 @@ export class Ties implements Verifier {
 
   async #ancestry(api: Api, height: number, present: Epoch): Promise<Ancestry> {
     const top = this.#topAbove(height, present);
-    const believes = ({ slot }: Header) => !isRetiredBy(this.chain.epochAt(slot), present);
+    const verifier = { chain: this.chain, present: () => present };
     const known = this.#ancestries.get(top);
-    if (known && believes(certifiedBy(known.top))) return known;
-    const proof = await this.stretches.fetch(api, top, { chain: this.chain, believes });
+    if (known && believes(verifier, certifiedBy(known.top))) return known;
+    const proof = await this.stretches.fetch(api, top, verifier);
     this.stretches.epochs.note(proof.header);
     return this.#ancestries.set(top, new Ancestry(this.chain, proof)).get(top)!;
   }
@@ -169,4 +175,4 @@ export class Ties implements Verifier {
 
 /** Whether a checked `proof` needs no renewal. */
 export const passesOffline = (chain: Chain, proof: FinalityProof): boolean =>
-  "history" in proof.finality || offline(chain).believes(certifiedBy(proof));
+  "history" in proof.finality || believes(offline(chain), certifiedBy(proof));

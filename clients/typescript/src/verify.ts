@@ -8,7 +8,7 @@ import { ensure } from "./errors.js";
 import { Address, BalanceProof, Certificate, FinalityProof, Hash, Header, Manifest, Receipt } from "./formats.js";
 import { Transfer, Vote, type Aggregate, type Block, type BlockId, type Claim, type Finality } from "./formats.js";
 import { checkHistory, checkInclusion, checkPage, growTree } from "./merkle.js";
-import { bySignatures, offline, type Verifier } from "./retirement.js";
+import { believes, believesSnapshot, bySignatures, offline, type Verifier } from "./retirement.js";
 import { atOnce, type Steps } from "./steps.js";
 
 function requirements(claim: Claim): { percent: bigint; vote: Vote; fallback?: Vote } {
@@ -95,14 +95,10 @@ export function lastHeaderOf(json: unknown): Header {
 }
 
 /** It comes after every other check, so that it is said only of what may be true. */
-function ensureBelieved(verifier: Verifier, certified: Header, finality?: unknown): void {
+function ensureBelieved(isBelieved: boolean): void {
   const detail =
     "it is signed by a committee that has since retired, and nothing ties it to a later one, so it may be forged";
-  ensure(
-    verifier.believes(certified, finality),
-    "Untied",
-    `${detail}; ask a node for a new proof, as client.renew does`,
-  );
+  ensure(isBelieved, "Untied", `${detail}; ask a node for a new proof, as client.renew does`);
 }
 
 function linked(chain: Chain, header: Header, id: BlockId): Header {
@@ -125,7 +121,7 @@ export function* checkProof(verifier: Verifier, json: unknown): Steps<FinalityPr
 
 /** `proof` is what has been read of `json`. */
 function passDoor(verifier: Verifier, proof: FinalityProof, json: unknown): void {
-  if (!("history" in proof.finality)) ensureBelieved(verifier, certifiedBy(proof), readObject(json).finality);
+  if (!("history" in proof.finality)) ensureBelieved(believes(verifier, certifiedBy(proof), readObject(json).finality));
 }
 
 /** From the certificates backwards, so that nothing is read or hashed beyond the first thing that is false. */
@@ -246,7 +242,7 @@ export function checkBalance(verifier: Verifier, address: string, json: unknown)
   const [{ slot }, digest] = [manifest.header, hash(chain.message("snapshot", Manifest.bytes(manifest)))];
   chain.checkPlace(manifest.header);
   checkSigned(chain, slot, 60n, [[attested, chain.message("attestation", Hash.bytes(digest), slot)]]);
-  ensureBelieved(verifier, manifest.header);
+  ensureBelieved(believesSnapshot(verifier, manifest.header));
   const balance = BigInt(accounts.find((account) => account.address === wanted)?.balance ?? 0);
   return { balance, height: manifest.header.height, proof };
 }

@@ -8,7 +8,7 @@ import { Account, Chain, epochsFile, extendChain, Invalid, readEpochs, verifyBal
 import { verifyBlock, verifyEvidence, verifyProof, verifyReceipt } from "../src/index.js";
 import { leaf } from "../src/merkle.js";
 import { applyProposal } from "../src/proposal.js";
-import { isRetiredBy } from "../src/retirement.js";
+import { isOverturnedBy, isRetiredBy } from "../src/retirement.js";
 import { certifiedBy } from "../src/verify.js";
 import { cases, equal, fails, type Suite } from "./expect.js";
 import { everyone, fastFinal, signAs } from "./secrets.js";
@@ -65,13 +65,14 @@ export function epochSuite(vectors: any): Suite {
     },
     "the stakes at which a committee retires"() {
       equal(vectors.retirements.length > 0, true, "there are cases");
-      for (const { before, after, retired } of vectors.retirements) {
+      for (const { before, after, retired, overturned } of vectors.retirements) {
         const validators = before.map((stake: number, at: number) => ({ ...vectors.genesis.validators[at], stake }));
         const chain = new Chain({ ...vectors.genesis, protocol: 2, validators });
         const changes = after.map((stake: number, member: number) => ({ set_stake: { member, stake } }));
         const first = chain.epochs[0]!;
         const next = applyProposal(chain, first, { previous: chain.id, expires: 0, changes }, "");
-        equal(isRetiredBy(first, { ...first, ...next, number: 1 }), retired, `${before} to ${after}`);
+        const verdicts = [isRetiredBy, isOverturnedBy].map((it) => it(first, { ...first, ...next, number: 1 }));
+        equal(verdicts, [retired, overturned], `${before} to ${after}`);
       }
     },
     "invalid proposals"() {

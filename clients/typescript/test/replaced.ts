@@ -1,4 +1,4 @@
-// A chain on which keys with 55% of the stake leave, and nodes that serve it or a forgery of those keys.
+// A chain on which keys leave, by default with 55% of the stake, and nodes that serve it or a forgery of those keys.
 
 import type { TestContext } from "node:test";
 import { setTimeout as sleep } from "node:timers/promises";
@@ -15,7 +15,6 @@ import { everyone, fastFinal, signAs } from "./secrets.js";
 
 const vectors = await readVectors();
 const ZERO = "00".repeat(32);
-const LEAVERS = [0, 1];
 export const ANNOUNCED_AT = 40;
 
 export interface Conduct {
@@ -31,8 +30,8 @@ export interface Conduct {
   balance?: BalanceProof;
 }
 
-/** Its block at `paidAt` holds `transfer`. An old date alone refuses a grace, and would hide every other check of one. */
-export function replaced(protocol: number, paidAt: number, dateMs = Date.now() - 60_000) {
+/** Its block at `paidAt` holds `transfer`. */
+export function replaced(protocol: number, paidAt: number, dateMs = Date.now() - 60_000, leavers = [0, 1]) {
   const genesis = { ...vectors.genesis, protocol, parameters: { ...vectors.genesis.parameters, replay_window: 128 } };
   const [chain, payer] = [new Chain(genesis), new Account(vectors.keys.account_seed)];
   const pay = (amount: number) =>
@@ -55,11 +54,18 @@ export function replaced(protocol: number, paidAt: number, dateMs = Date.now() -
   const proposal = {
     previous: chain.id,
     expires: 99,
-    changes: LEAVERS.map((member) => ({ set_stake: { member, stake: 0 } })),
+    changes: leavers.map((member) => ({ set_stake: { member, stake: 0 } })),
   };
   const approval = chain.message("approval", Hash.bytes(hash(chain.message("proposal", Proposal.bytes(proposal)))));
   const all = everyone(chain, 0);
-  const approved = { proposal, present: signAs(all, approval), coming: signAs(all.slice(LEAVERS.length), approval) };
+  const approved = {
+    proposal,
+    present: signAs(all, approval),
+    coming: signAs(
+      all.filter((it) => !leavers.includes(it)),
+      approval,
+    ),
+  };
   const history = protocol >= 3 && { history: { blocks: headers.length, root: tree.at(-1)![0]! } };
   const change: EpochChange = { epoch: 1, boundary_height: boundary, approved, ...history };
   const announcement = { change, block: { reconfiguration: signed(append({ register: hashOf(chain, change) })) } };

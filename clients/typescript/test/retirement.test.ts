@@ -7,10 +7,13 @@ import { verifyBalance, verifySlot, verifyStatement, type Chain, type Options, t
 import { ANNOUNCED_AT, replaced, type Conduct } from "./replaced.js";
 
 const UNTIED = { check: "Untied" };
+const SMALL = 3;
 const WORLDS = {
   "under a root of history": replaced(3, 20),
   "between an announcement and its boundary": replaced(3, ANNOUNCED_AT + 10),
   "of protocol 2": replaced(2, 20),
+  "under a root, after one small member has left": replaced(3, 20, 0, [SMALL]),
+  "of protocol 2, after one small member has left": replaced(2, 20, 0, [SMALL]),
 };
 const rooted = WORLDS["under a root of history"];
 const busy: Conduct = { refuse: () => [429, "busy"] };
@@ -106,7 +109,7 @@ for (const [where, world] of Object.entries(WORLDS)) {
       verifyReceipt(world.knowing(), JSON.parse(JSON.stringify(renewed))).block.header,
       receipt.block.header,
     );
-    assert.equal("history" in renewed.block.finality, world === rooted);
+    assert.equal("history" in renewed.block.finality, where.startsWith("under"));
     assert.deepEqual(await client.renew(renewed), renewed);
     await assert.rejects(client.renew(forged), { check: "NotInHistory" });
     verifyReceipt(world.knowing(), await client.receipt(client.chain.transferId(receipt.transfer.payment)));
@@ -183,11 +186,13 @@ test("leavers that are quick and in the majority do not keep a slower node from 
 });
 
 test("payments go on while a change is pending, and their receipts can be renewed after its boundary", async (context) => {
-  const world = WORLDS["between an announcement and its boundary"];
+  const great = WORLDS["between an announcement and its boundary"];
+  const slight = replaced(3, ANNOUNCED_AT + 10, Date.now(), [SMALL]);
   const conduct: Conduct = { height: ANNOUNCED_AT + 20 };
-  for (const [chain, conducts] of [
-    [world.fresh(), [conduct, busy]],
-    [world.knowing(), [conduct, conduct, down]],
+  for (const [world, chain, conducts] of [
+    [great, great.fresh(), [conduct, busy]],
+    [great, great.fresh(), [conduct, conduct, down]],
+    [slight, slight.knowing(), [conduct]],
   ] as const) {
     conduct.height = ANNOUNCED_AT + 20;
     const [client, signal] = await strict(context, world, chain, [...conducts], { patienceMs: 1_000 });
@@ -211,6 +216,27 @@ test("no majority of nodes makes a retirement pending that was announced long ag
   const leaver = { forged: world.forged, tells: true };
   const [client, signal] = await strict(context, world, world.knowing(), [leaver, leaver]);
   await assert.rejects(client.submit(world.forged.transfer, signal), { code: "untied" });
+});
+
+test("no majority of nodes makes a retirement from a file pending on the day of its announcement", async (context) => {
+  const world = replaced(3, ANNOUNCED_AT + 10, Date.now());
+  const leaver = { forged: world.forged, tells: true };
+  const [client, signal] = await strict(context, world, world.knowing(), [leaver, leaver]);
+  await assert.rejects(client.submit(world.forged.transfer, signal), { code: "untied" });
+});
+
+test("a small change from a file is pending only as long as its dates allow", async (context) => {
+  const world = replaced(3, ANNOUNCED_AT + 10, Date.now() - 3_600_000, [SMALL]);
+  const leaver = { forged: world.forged, tells: true };
+  const [client, signal] = await strict(context, world, world.knowing(), [leaver, leaver]);
+  await assert.rejects(client.submit(world.forged.transfer, signal), { code: "untied" });
+});
+
+test("a proven balance outlasts a small change, for no honest validator attests to a false one", () => {
+  const world = WORLDS["under a root, after one small member has left"];
+  const old = world.balanceAt(32);
+  assert.equal(verifyBalance(world.knowing(), old.page.accounts[0]!.address, old).height, 32);
+  assert.throws(() => verifyReceipt(world.knowing(), world.forged), UNTIED);
 });
 
 test("a node that says the boundary has passed stops a forger, though it gives no block", async (context) => {

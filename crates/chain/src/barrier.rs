@@ -36,8 +36,8 @@ impl SignedBarrier {
 }
 
 impl Chain {
-    /// The lowest height that no block was final above when `challenge` was made, if these `barriers` prove one. It takes enough
-    /// stake at or below that height to include an honest validator.
+    /// The lowest height that no block was final above when `challenge` was made, if these `barriers` prove one. It takes a
+    /// certificate's worth of stake at or below that height. A fifth would include an honest validator, but only in its own time.
     pub fn attested_height<'a>(
         &self,
         challenge: &Hash,
@@ -48,15 +48,15 @@ impl Chain {
             let committee = &self.epoch_at_height(height).committee;
             let has_signed = |key| valid.iter().any(|it| it.key == key && it.height <= height);
             let signers = committee.entries().filter(|(_, entry)| has_signed(entry.slice_key));
-            committee.reaches(signers.map(|(id, _)| committee.stake(id)).sum(), quorum::SOME_HONEST)
+            committee.reaches(signers.map(|(id, _)| committee.stake(id)).sum(), quorum::CERTIFICATE)
         };
         valid.iter().map(|it| it.height).filter(is_attested).min()
     }
 }
 
 #[test]
-fn a_height_is_attested_only_by_a_fifth_of_the_stake_and_only_for_its_challenge() {
-    let test = crate::testing::TestChain::new(&[10, 9, 1, 80]);
+fn a_height_is_attested_only_by_three_fifths_of_the_stake_and_only_for_its_challenge() {
+    let test = crate::testing::TestChain::new(&[30, 29, 1, 40]);
     let (chain, challenge) = (&test.chain, Hash([1; 32]));
     let sign =
         |id, height| SignedBarrier::new(&chain.id(), &crate::testing::validator_keys(id), &challenge, height);
@@ -64,6 +64,6 @@ fn a_height_is_attested_only_by_a_fifth_of_the_stake_and_only_for_its_challenge(
     let stranger = SignedBarrier::new(&chain.id(), &ValidatorKeys::from_seed(&[99; 32]), &challenge, 5);
     assert_eq!(attested(&[sign(0, 5), sign(0, 5), sign(0, 4), sign(1, 5), stranger]), None);
     assert_eq!(attested(&[sign(0, 5), sign(1, 5), sign(2, 7), sign(3, 9)]), Some(7));
-    assert_eq!(attested(&[SignedBarrier { height: 5, ..sign(3, 9) }]), None);
-    assert_eq!(chain.attested_height(&Hash([2; 32]), &[sign(3, 9)]), None);
+    assert_eq!(attested(&[sign(0, 5), SignedBarrier { height: 5, ..sign(3, 9) }]), None);
+    assert_eq!(chain.attested_height(&Hash([2; 32]), &[sign(0, 9), sign(3, 9)]), None);
 }

@@ -52,7 +52,7 @@ pub trait Verifier: Send + Sync {
         false
     }
 
-    /// The rule that every block and snapshot must pass, if all that speaks for it are signatures made for `slot`.
+    /// The rule that every block must pass, if all that speaks for it are signatures made for `slot`.
     fn check_not_retired(&self, slot: Slot) -> Result<(), ProofError> {
         let chain = self.chain();
         if chain.is_retired_by(chain.epoch_at(slot), self.present()) {
@@ -60,6 +60,12 @@ pub trait Verifier: Send + Sync {
         } else {
             Ok(())
         }
+    }
+
+    /// The same for a snapshot. No honest validator attests to a false one, so there are no honest signatures to complete.
+    fn check_not_overturned(&self, slot: Slot) -> Result<(), ProofError> {
+        let is_overturned = self.chain().is_overturned_by(self.chain().epoch_at(slot), self.present());
+        (!is_overturned).then_some(()).ok_or(ProofError::Untied)
     }
 
     /// The sum of `signatures`, or `None` if there are none or one is malformed.

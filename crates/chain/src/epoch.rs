@@ -169,6 +169,16 @@ pub enum Announcement {
     },
 }
 
+impl Announcement {
+    /// That block's header.
+    pub fn header(&self) -> &Header {
+        match self {
+            Self::Reconfiguration(proof) => &proof.header,
+            Self::Suffix { header, .. } => header,
+        }
+    }
+}
+
 impl EpochChangeProof {
     /// Checks all but the proposal, and returns the change's hash.
     fn check_block(&self, verifier: &dyn Verifier, is_trusted: bool) -> Result<Hash, EpochError> {

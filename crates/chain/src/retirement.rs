@@ -1,5 +1,6 @@
-//! Whose signatures still prove a block. Keys that have left the committee may leak, so once a later epoch has begun, a block
-//! that such keys could have signed counts only if hashes tie it to that epoch. See `docs/design/epochs.md`.
+//! Whose signatures still prove a block. Keys that have left the committee may leak, and a few are enough to complete the honest
+//! votes for a block that was skipped. So once any other committee has begun, the old one is *retired*, and its blocks count only
+//! if hashes tie them to the present. It is *overturned* too if such keys could sign by themselves. See `docs/design/epochs.md`.
 
 use std::collections::HashMap;
 use std::sync::atomic::{AtomicU32, Ordering::Relaxed};
@@ -20,7 +21,7 @@ pub(crate) struct Retirement {
 impl Committee {
     /// Whether keys with a certificate's worth of this committee's stake may be in hostile hands, though under a fifth of the
     /// `present` committee is. Those are all keys that have left, and as many of the others as that fifth can hold.
-    pub fn is_retired_by(&self, present: &Self) -> bool {
+    pub fn is_overturned_by(&self, present: &Self) -> bool {
         let stakes =
             HashMap::<_, _>::from_iter(present.entries().map(|(id, it)| (it.vote_key, present.stake(id))));
         let then_and_now = |(id, entry): (_, &crate::Entry)| {
@@ -71,18 +72,23 @@ impl Chain {
         (self.slot_time() * self.activation_delay() as u32).max(Duration::from_secs(60))
     }
 
-    /// Whether the signatures of the committee of `epoch` have ceased to prove anything.
+    /// Whether the certificates of the committee of `epoch` have ceased to prove a block.
     pub fn is_retired(&self, epoch: &Epoch) -> bool {
         self.is_retired_by(epoch, self.begun())
     }
 
     /// Whether they have once `present` has begun.
     pub fn is_retired_by(&self, epoch: &Epoch, present: &Epoch) -> bool {
-        let ids = [epoch.committee.id(), present.committee.id()];
-        if epoch.number >= present.number || ids[0] == ids[1] {
+        epoch.number < present.number && epoch.committee.id() != present.committee.id()
+    }
+
+    /// Whether they then need no honest vote, and so vouch neither for a date nor for a snapshot.
+    pub fn is_overturned_by(&self, epoch: &Epoch, present: &Epoch) -> bool {
+        if !self.is_retired_by(epoch, present) {
             return false;
         }
+        let ids = [epoch.committee.id(), present.committee.id()];
         let mut verdicts = self.retirement.verdicts.lock().unwrap_or_else(PoisonError::into_inner);
-        *verdicts.entry(ids).or_insert_with(|| epoch.committee.is_retired_by(&present.committee))
+        *verdicts.entry(ids).or_insert_with(|| epoch.committee.is_overturned_by(&present.committee))
     }
 }

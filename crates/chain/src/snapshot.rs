@@ -42,10 +42,10 @@ impl SnapshotCertificate {
         self.manifest.header.height
     }
 
-    /// Checks the signers' stake and their signature, and that they have not retired.
+    /// Checks the signers' stake and their signature, and that their committee is not overturned.
     pub fn verify(&self, verifier: &dyn Verifier) -> Result<(), ProofError> {
         self.verify_signed(verifier)?;
-        verifier.check_not_retired(self.manifest.header.slot)
+        verifier.check_not_overturned(self.manifest.header.slot)
     }
 
     /// The same, but retired keys pass too.

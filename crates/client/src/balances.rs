@@ -169,7 +169,7 @@ impl Client {
         let mut fault = Fault::Absent;
         while let Some(latest) = answers.pop() {
             let header = &latest.1.snapshot.manifest.header;
-            match self.chain().check_place(header).and(self.verifier.check_not_retired(header.slot)) {
+            match self.chain().check_place(header).and(self.verifier.check_not_overturned(header.slot)) {
                 Ok(()) => return Ok(latest),
                 Err(error) => fault = error.into(),
             }

@@ -67,7 +67,7 @@ impl Client {
         // Nor must a majority that may be of the very keys that are retiring.
         let wait = |answers: &[&bool]| {
             let is_majority = self.roster.is_majority(answers.iter().filter(|it| ***it).count());
-            match is_majority && !hears_all && self.epochs.coming_retirement().is_none() {
+            match is_majority && !hears_all && !self.epochs.is_overturning() {
                 true => Some(Duration::ZERO),
                 false => (!answers.is_empty()).then_some(self.objection_wait()),
             }

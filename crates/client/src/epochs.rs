@@ -4,7 +4,6 @@ use std::collections::HashMap;
 use std::path::PathBuf;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
-use std::time::{Duration, UNIX_EPOCH};
 
 use parking_lot::Mutex;
 use tidewater_api::{Code, Status};
@@ -14,7 +13,7 @@ use tidewater_chain::{
 };
 use tokio::time::timeout;
 
-use crate::grace::{Grace, is_long_past};
+use crate::grace::Grace;
 use crate::location::Location;
 use crate::memory::{Memory, MemoryError};
 use crate::{Endpoint, Fault, Stretches, Timing};
@@ -133,17 +132,22 @@ impl Epochs {
         Some(self.chain.latest_epoch()).filter(|latest| self.chain.is_retired_by(self.begun(), latest))
     }
 
+    /// Whether that overturns the committee, so that no honest vote need be in anything that it has signed.
+    pub fn is_overturning(&self) -> bool {
+        self.chain.is_overturned_by(self.begun(), self.chain.latest_epoch())
+    }
+
     /// Whether that has taken so long that its leavers are no longer believed.
     pub(crate) fn is_overdue(&self) -> bool {
         self.present().number > self.begun().number
     }
 
-    /// No node has claimed more than `height`. If that `is_agreed`, the boundary is still so far off, unless a day has passed.
+    /// No node has claimed more than `height`. If that `is_agreed`, the boundary is still so far off.
     pub(crate) fn on_heights(&self, height: Height, is_agreed: bool) {
         let Some(coming) = self.coming_retirement() else { return };
         let blocks = coming.first_height.saturating_sub(height).min(self.longest_grace());
-        match is_agreed && !is_long_past(&self.chain, coming, self.longest_grace()) {
-            true => self.grace.lock().agree(&self.chain, coming.number, blocks),
+        match is_agreed {
+            true => self.grace.lock().agree(&self.chain, blocks),
             false => self.grace.lock().limit(&self.chain, blocks),
         }
     }
@@ -175,14 +179,25 @@ impl Epochs {
     /// date. If retired keys chose the date, the ledger is forged already.
     pub fn resume_at(&self, tip: &Header) {
         self.on_final(tip.height);
-        let Some(coming) = self.coming_retirement() else { return };
-        let age = UNIX_EPOCH.elapsed().unwrap_or_default().abs_diff(Duration::from_millis(tip.time.unix_ms));
-        let left = SLOTS_PER_BLOCK.saturating_mul(coming.first_height.saturating_sub(tip.height));
-        if let Some(blocks) =
-            left.min(self.longest_grace()).checked_sub(self.chain.latest_rules().slots_in(age))
-        {
-            self.grace.lock().grant(&self.chain, coming.number, blocks);
+        self.grant_since(tip);
+    }
+
+    /// Takes a header whose certificates are good. Unless its committee is being overturned, an honest validator has voted for it,
+    /// so its date tells when the boundary was still to come. So does the announcement's.
+    pub(crate) fn on_certified(&self, header: &Header) {
+        if let Some(proof) = self.chain.latest_epoch().proof.as_ref().filter(|_| !self.is_overturning()) {
+            let is_of_begun = |it: &&Header| epoch_of(it.slot) == u64::from(self.begun().number);
+            [header, proof.block.header()]
+                .into_iter()
+                .filter(is_of_begun)
+                .for_each(|it| self.grant_since(it));
         }
+    }
+
+    fn grant_since(&self, header: &Header) {
+        let Some(coming) = self.coming_retirement() else { return };
+        let left = SLOTS_PER_BLOCK.saturating_mul(coming.first_height.saturating_sub(header.height));
+        self.grace.lock().grant_since(&self.chain, coming.number, header, left.min(self.longest_grace()));
     }
 
     /// Fetches what `node` has beyond the epochs that are known.

@@ -6,13 +6,10 @@ use std::sync::{Arc, Weak};
 use std::time::{Duration, UNIX_EPOCH};
 
 use parking_lot::Mutex;
-use tidewater_chain::{Announcement, Chain, Epoch, EpochNumber, Height};
+use tidewater_chain::{Chain, Epoch, EpochNumber, Header, Height};
 
 use crate::Timing;
 use crate::moment::Moment;
-
-/// No majority of a reader's nodes can make a boundary later than this, for they may all be the leavers'.
-const LONGEST_STALL: Duration = Duration::from_secs(24 * 3600);
 
 /// For how long an epoch may be taken as yet to begin. One that no node has told of has no grace.
 #[derive(Debug, Default)]
@@ -23,6 +20,8 @@ struct Grant {
     coming: EpochNumber,
     since: Moment,
     granted: Duration,
+    /// What it was at first. No majority of a reader's nodes can ask for more, for they may all be the leavers'.
+    most: Duration,
     /// Whether most of the reader's nodes have asked for it.
     is_agreed: bool,
 }
@@ -45,12 +44,35 @@ impl Grace {
 
     /// Gives `coming` the time that so many `blocks` take.
     pub(crate) fn grant(&mut self, chain: &Chain, coming: EpochNumber, blocks: Height) {
-        self.0 = Some(Grant { coming, since: Moment::now(), granted: span(chain, blocks), is_agreed: false });
+        self.grant_for(coming, span(chain, blocks));
     }
 
-    /// The same on the word of a majority.
-    pub(crate) fn agree(&mut self, chain: &Chain, coming: EpochNumber, blocks: Height) {
-        self.0 = Some(Grant { coming, since: Moment::now(), granted: span(chain, blocks), is_agreed: true });
+    /// Gives it at least that time from the date of `header`, which must be true.
+    pub(crate) fn grant_since(
+        &mut self,
+        chain: &Chain,
+        coming: EpochNumber,
+        header: &Header,
+        blocks: Height,
+    ) {
+        let dated = Duration::from_millis(header.time.unix_ms);
+        let left =
+            span(chain, blocks).saturating_sub(UNIX_EPOCH.elapsed().unwrap_or_default().abs_diff(dated));
+        if left > self.left(coming) {
+            self.grant_for(coming, left);
+        }
+    }
+
+    fn grant_for(&mut self, coming: EpochNumber, granted: Duration) {
+        self.0 = Some(Grant { coming, since: Moment::now(), granted, most: granted, is_agreed: false });
+    }
+
+    /// A majority says that so many `blocks` are left.
+    pub(crate) fn agree(&mut self, chain: &Chain, blocks: Height) {
+        if let Some(grant) = &mut self.0 {
+            grant.granted = (grant.since.elapsed() + span(chain, blocks)).min(grant.most);
+            grant.is_agreed = true;
+        }
     }
 
     /// Leaves it no more than that.
@@ -67,25 +89,19 @@ impl Grace {
 
     /// A node says that the epoch `claimed` has begun. It may be too busy to prove that, so only a majority outweighs it.
     pub(crate) fn dispute(&mut self, claimed: EpochNumber) {
-        self.0.take_if(|it| it.coming <= claimed && !it.is_agreed);
+        if let Some(grant) = self.0.as_mut().filter(|it| it.coming <= claimed && !it.is_agreed) {
+            grant.granted = Duration::ZERO;
+        }
     }
 
     pub(crate) fn lasts(&self, coming: &Epoch) -> bool {
-        self.0.as_ref().is_some_and(|it| it.coming == coming.number && it.since.elapsed() < it.granted)
+        !self.left(coming.number).is_zero()
     }
-}
 
-/// Whether the boundary of `coming`, which takes so many `blocks` at most, is too late for any stall. Retired keys can date their
-/// own proof of a change as they like, so a date can only refuse a grace.
-pub(crate) fn is_long_past(chain: &Chain, coming: &Epoch, blocks: Height) -> bool {
-    let header = match coming.proof.as_deref().map(|it| &it.block) {
-        Some(Announcement::Reconfiguration(proof)) => &proof.header,
-        Some(Announcement::Suffix { header, .. }) => header,
-        None => return true,
-    };
-    let announced = Duration::from_millis(*header.time.bounds().end());
-    UNIX_EPOCH.elapsed().unwrap_or_default().saturating_sub(announced)
-        > time_of(chain, blocks) + LONGEST_STALL
+    fn left(&self, coming: EpochNumber) -> Duration {
+        let grant = self.0.as_ref().filter(|it| it.coming == coming);
+        grant.map_or(Duration::ZERO, |it| it.granted.saturating_sub(it.since.elapsed()))
+    }
 }
 
 /// With time to ask the nodes again.
@@ -111,6 +127,23 @@ async fn a_grace_runs_out_by_the_least_that_any_height_has_left_it() {
     }
     for (blocks, lasts) in [(1000, true), (100, false)] {
         tokio::time::advance(time_of(chain, blocks)).await;
+        assert_eq!(grace.lasts(coming), lasts);
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_majority_neither_begins_a_grace_nor_makes_one_longer_than_it_was_at_first() {
+    use tidewater_chain::{Change, Parameter};
+
+    let (test, mut grace) = (tidewater_chain::testing::TestChain::new(&[1]), Grace::default());
+    let (chain, coming) = (&*test.chain, test.change(vec![Change::Set(Parameter::Protocol(2))]));
+    grace.agree(chain, 1000);
+    assert!(!grace.lasts(coming));
+    grace.grant(chain, coming.number, 2000);
+    grace.dispute(coming.number);
+    for (blocks, lasts) in [(1000, true), (1000, true), (100, false)] {
+        tokio::time::advance(time_of(chain, blocks)).await;
+        grace.agree(chain, 1000);
         assert_eq!(grace.lasts(coming), lasts);
     }
 }

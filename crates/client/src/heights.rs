@@ -102,8 +102,7 @@ impl Client {
         if forged > 0 && tips.is_empty() {
             return Err(self.fail_all(&ProofError::WrongEpoch.into()));
         }
-        if (self.at_till || self.roster.is_majority(tips.len())) && self.epochs.coming_retirement().is_none()
-        {
+        if (self.at_till || self.roster.is_majority(tips.len())) && !self.epochs.is_overturning() {
             self.on_surveyed(self.floor.get());
         }
         self.roster.prefer_healthy(&health.lock());

@@ -23,6 +23,10 @@ impl Stretches {
         {
             return Ok(());
         }
+        verifier.on_certified(certified);
+        if verifier.check_not_retired(certified.slot).is_ok() {
+            return Ok(());
+        }
         let (height, heir) = (certified.height, heir(verifier, certified.height).first_height);
         let tied = if let Some(ancestor) = self.ancestry.known(heir, height) {
             ancestor

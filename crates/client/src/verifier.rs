@@ -5,7 +5,8 @@ use std::sync::Arc;
 
 use parking_lot::Mutex;
 use tidewater_chain::{
-    Aggregate, BlockId, Chain, Epoch, Hash, Height, SignedSlice, Transfer, Verifier, Vote, VoteSignature,
+    Aggregate, BlockId, Chain, Epoch, Hash, Header, Height, SignedSlice, Transfer, Verifier, Vote,
+    VoteSignature,
 };
 
 use crate::Epochs;
@@ -63,6 +64,10 @@ impl CachingVerifier {
 
     pub(crate) fn on_tied(&self, block: BlockId) {
         self.tied.insert(block);
+    }
+
+    pub(crate) fn on_certified(&self, header: &Header) {
+        self.epochs.iter().for_each(|epochs| epochs.on_certified(header));
     }
 
     /// The block at `height` is proven final.

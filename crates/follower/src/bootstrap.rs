@@ -85,8 +85,9 @@ async fn latest(epochs: &Epochs, sources: &[Endpoint]) -> Option<Manifest> {
     let offers = offers.into_iter().filter_map(Cell::into_inner);
     // A slow source may have shown that a quick one's signers had retired.
     let chain = epochs.chain();
-    let is_retired = |header: &Header| chain.is_retired_by(chain.epoch_at(header.slot), epochs.present());
-    let offers = offers.filter(|it| chain.check_place(&it.header).is_ok() && !is_retired(&it.header));
+    let may_be_forged =
+        |header: &Header| chain.is_overturned_by(chain.epoch_at(header.slot), epochs.present());
+    let offers = offers.filter(|it| chain.check_place(&it.header).is_ok() && !may_be_forged(&it.header));
     offers.max_by_key(|it| it.header.height).filter(|it| it.header.height >= epochs.least_height())
 }
 

@@ -13,35 +13,36 @@ fn admit(keys: std::ops::Range<ValidatorId>) -> Vec<Change> {
     keys.map(|keys| Change::Admit(Member { stake: 100, entry: entry(keys) })).collect()
 }
 
-fn retires(stakes: &[Stake], changes: Vec<Change>) -> bool {
+fn overturns(stakes: &[Stake], changes: Vec<Change>) -> bool {
     let test = TestChain::new(stakes);
     let present = test.change([vec![UPGRADE], changes].concat());
-    test.chain.is_retired_by(test.chain.epoch_at(0), present)
+    test.chain.is_overturned_by(test.chain.epoch_at(0), present)
 }
 
 #[test]
-fn a_committee_retires_once_keys_with_over_two_fifths_of_it_have_left() {
-    assert!(!retires(&[100; 5], Vec::new()));
-    assert!(!retires(&[1], set_stakes(&[(0, 2)])));
-    assert!(!retires(&[100; 5], set_stakes(&[(0, 0), (1, 0)])));
-    assert!(retires(&[101, 100, 100, 100, 99], set_stakes(&[(0, 0), (1, 0)])));
-    assert!(retires(&[100; 2], vec![Change::ReplaceKeys { member: 1, entry: entry(2) }]));
+fn a_committee_is_overturned_once_keys_with_over_two_fifths_of_it_have_left() {
+    assert!(!overturns(&[100; 5], Vec::new()));
+    assert!(!overturns(&[1], set_stakes(&[(0, 2)])));
+    assert!(!overturns(&[100; 5], set_stakes(&[(0, 0), (1, 0)])));
+    assert!(overturns(&[101, 100, 100, 100, 99], set_stakes(&[(0, 0), (1, 0)])));
+    assert!(overturns(&[100; 2], vec![Change::ReplaceKeys { member: 1, entry: entry(2) }]));
 }
 
 #[test]
-fn a_committee_retires_once_a_fifth_of_the_present_can_hold_three_fifths_of_it() {
-    assert!(retires(&[100; 5], set_stakes(&[(0, 1), (1, 1), (2, 1)])));
-    assert!(!retires(&[100; 4], admit(4..12)));
-    assert!(retires(&[100; 4], admit(4..13)));
+fn a_committee_is_overturned_once_a_fifth_of_the_present_can_hold_three_fifths_of_it() {
+    assert!(overturns(&[100; 5], set_stakes(&[(0, 1), (1, 1), (2, 1)])));
+    assert!(!overturns(&[100; 4], admit(4..12)));
+    assert!(overturns(&[100; 4], admit(4..13)));
 }
 
 #[test]
-fn small_changes_add_up_to_a_retirement() {
+fn small_changes_each_retire_a_committee_and_add_up_to_overturn_it() {
     let test = TestChain::new(&[100; 6]);
     test.change(vec![UPGRADE]);
     let verdicts = [0, 1, 2].map(|member| {
         test.chain.on_begun(test.change(set_stakes(&[(member, 0)])).number);
-        test.chain.is_retired(test.chain.epoch_at(0))
+        assert!(test.chain.is_retired(test.chain.epoch_at(0)));
+        test.chain.is_overturned_by(test.chain.epoch_at(0), test.chain.begun())
     });
     assert_eq!(verdicts, [false, false, true]);
 }
@@ -133,7 +134,6 @@ fn a_change_keeps_its_root_of_history_in_bytes_and_in_json() {
 
 /// A notarized block can still be skipped. Its honest votes are public, and one key that has left since completes 80%.
 #[test]
-#[should_panic(expected = "a skipped block passes as final")]
 fn one_leaked_key_cannot_make_the_honest_votes_for_a_skipped_block_a_proof() {
     let test = TestChain::new(&[100; 5]);
     let skipped = Block::seal(&test.chain.id(), 1, &Header::GENESIS, 1, Body::default());
@@ -145,5 +145,5 @@ fn one_leaked_key_cannot_make_the_honest_votes_for_a_skipped_block_a_proof() {
         descendants: Vec::new(),
         finality: Finality::OneRound(certificate),
     };
-    assert!(proof.verify(&*test.chain).is_err(), "a skipped block passes as final");
+    assert_eq!(proof.verify(&*test.chain), Err(ProofError::Untied), "a skipped block passes as final");
 }

@@ -1,15 +1,22 @@
-//! Stakes on both sides of the very unit at which a committee retires. Every reader must draw that line in the same place.
+//! Stakes on both sides of the very unit at which a committee is overturned. Every reader must draw that line in the same place.
 
 use serde_json::{Value, json};
 use tidewater_chain::testing::TestChain;
 use tidewater_chain::*;
 
-/// Whether the founders retire once they have these stakes, of which 0 removes one.
-fn retires(test: &TestChain, stakes: &[Stake]) -> bool {
+/// Whether the founders are overturned once they have these stakes, of which 0 removes one.
+fn overturns(test: &TestChain, stakes: &[Stake]) -> bool {
     let set = (0..).zip(stakes).map(|(member, &stake)| Change::SetStake { member, stake });
     let proposal = test.propose(set.chain([Change::Set(Parameter::Protocol(2))]).collect());
     let Preview { present, coming, .. } = proposal.preview(&test.chain).unwrap();
-    present.is_retired_by(&coming)
+    present.is_overturned_by(&coming)
+}
+
+fn retires(before: &[Stake], after: &[Stake]) -> bool {
+    let test = TestChain::new(before);
+    let set = (0..).zip(after).map(|(member, &stake)| Change::SetStake { member, stake });
+    let present = test.change(set.chain([Change::Set(Parameter::Protocol(2))]).collect());
+    test.chain.is_retired_by(test.chain.epoch_at(0), present)
 }
 
 /// The stakes at first, and then those of all but the last, whose own rises until the rest are too light.
@@ -31,10 +38,10 @@ pub(crate) fn vectors() -> Value {
         let (mut stands, mut falls) = (1, 1 << 52);
         while falls - stands > 1 {
             let middle = Stake::midpoint(stands, falls);
-            *(if retires(&test, &with(middle)) { &mut falls } else { &mut stands }) = middle;
+            *(if overturns(&test, &with(middle)) { &mut falls } else { &mut stands }) = middle;
         }
         assert_eq!(
-            [stands, falls].map(|it| retires(&test, &with(it))),
+            [stands, falls].map(|it| overturns(&test, &with(it))),
             [false, true],
             "{before:?} {others:?}"
         );
@@ -42,10 +49,15 @@ pub(crate) fn vectors() -> Value {
     };
     let by_leaving = [[200, 200, 200, 200, 200], [201, 200, 200, 200, 199]].map(|before| {
         let after = [&[0, 0], &before[2..]].concat();
-        (before.to_vec(), after.clone(), retires(&TestChain::new(&before), &after))
+        (before.to_vec(), after.clone(), overturns(&TestChain::new(&before), &after))
     });
-    let cases = by_leaving.into_iter().chain(CASES.into_iter().flat_map(edge));
+    let slight = [[200; 5], [200, 200, 200, 200, 201], [200, 200, 200, 200, 0]];
+    let slight =
+        slight.map(|after| (vec![200; 5], after.to_vec(), overturns(&TestChain::new(&[200; 5]), &after)));
+    let cases = slight.into_iter().chain(by_leaving).chain(CASES.into_iter().flat_map(edge));
     cases
-        .map(|(before, after, retired)| json!({ "before": before, "after": after, "retired": retired }))
+        .map(|(before, after, overturned)| {
+            json!({ "before": before, "after": after, "retired": retires(&before, &after), "overturned": overturned })
+        })
         .collect()
 }

@@ -31,8 +31,8 @@ impl Run {
         let (balance, payment) = (account.balance, self.to_itself(0));
         if Totals::new(balance, 1).admit(money, &payment, [balance; 2]).is_err() {
             note(
-                "warning: no line can be proven unpaid, for the nodes may be hiding later blocks. Name validators with a \
-                 fifth of the stake with --api, or give the sender enough for one transfer to itself",
+                "warning: no line can be proven unpaid, for the nodes may be hiding later blocks. Name validators with \
+                 60% of the stake with --api, or give the sender enough for one transfer to itself",
             );
             return Ok(None);
         }

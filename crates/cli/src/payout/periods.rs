@@ -159,7 +159,7 @@ impl Run {
     }
 
     /// Whether the period whose last block is at `height` has ended after `since`, and its margin has not. The answer to a
-    /// `challenge` shows that whatever the clock reads. The date must agree, for a fifth of a retired committee could answer too.
+    /// `challenge` shows that whatever the clock reads. The date must agree, for the keys of an overturned committee could answer too.
     async fn has_just_ended(&self, height: Height, since: UnixMs, challenge: Challenge) -> Result<bool> {
         let last = height + self.periods().margin().saturating_sub(1);
         let (proof, answer) = tokio::join!(self.client.proof(height), self.challenge(challenge, last));

@@ -2,12 +2,13 @@
 
 mod renewal;
 mod retired_keys;
+mod small_changes;
 
 use std::sync::Arc;
 
 use tidewater_api::Position;
 use tidewater_chain::testing::{TestChain, entry};
-use tidewater_chain::{Chain, Change, Member, SlotOutcome};
+use tidewater_chain::{Chain, Change, Member, Parameter, SlotOutcome};
 use tidewater_client::{Client, Endpoint, Epochs, Error, Fault, MemoryError, Timing};
 use tidewater_follower::Config;
 
@@ -156,7 +157,9 @@ async fn a_client_that_remembers_an_epoch_takes_nothing_earlier_as_current() {
 #[tokio::test(flavor = "multi_thread", worker_threads = 1)]
 async fn with_a_trusted_hash_it_passes_no_barrier_below_that_epoch() {
     let mut stage = founded();
-    admit(&stage, 7);
+    // The committee stays, or its blocks would need a tie that this source lacks.
+    let first_height = stage.world.reconfigure(Change::Set(Parameter::BlockTransfers(1000)));
+    stage.grow(first_height + 3 - stage.world.height());
     let epoch = stage.world.test.chain.latest_epoch().clone();
     stage.trusted_hash = Some(epoch.hash);
     stage.follow(&[Conduct::Stale(epoch.first_height - 1)]).await;

@@ -237,6 +237,25 @@ fn a_snapshot_with_an_early_slot_is_given_up_when_its_signers_turn_out_to_have_r
 }
 
 #[test]
+fn a_certificate_that_one_leaver_may_have_completed_makes_no_block_final() {
+    for has_left in [false, true] {
+        let mut cluster = Cluster::at_epoch(1);
+        if has_left {
+            cluster.test.change(vec![Change::SetStake { member: 4, stake: 0 }]);
+            cluster.test.chain.on_begun(2);
+        }
+        let block = BlockId { slot: SLOTS_PER_EPOCH + 1, hash: tidewater_chain::Hash([7; 32]) };
+        let certificate = cluster.test.certificate(tidewater_chain::Claim::FastFinal(block), &[1, 2, 3, 4]);
+        let sleeper = &mut cluster.validators[0];
+        sleeper.on_old_finality(
+            tidewater_chain::Finality::OneRound(certificate),
+            admission::Warrant::Signatures,
+        );
+        assert_eq!(sleeper.blocks.held().is_tied(block), !has_left);
+    }
+}
+
+#[test]
 fn a_validator_that_has_long_heard_nobody_takes_no_snapshot_until_its_sources_have_been_asked() {
     let mut cluster = Cluster::at_epoch(1);
     cluster.validators[0].door = Door::new(true);

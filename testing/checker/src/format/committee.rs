@@ -76,15 +76,11 @@ impl Committee {
         counted.fold(0, |sum, (_, validator)| validator.stake.saturating_add(sum))
     }
 
-    /// No retirement is possible unless keys with 40% of the stake have a smaller share of the `later` committee's.
+    /// Whether the `later` committee has other keys or stakes.
     pub(crate) fn may_be_retired_by(&self, later: &Committee) -> bool {
-        let has_lost = |id: usize| {
-            let key = self.validators[&id].entry.vote_key;
-            let kept = later.validators.values().find(|it| it.entry.vote_key == key).map_or(0, |it| it.stake);
-            u128::from(kept) * u128::from(self.total_stake())
-                < u128::from(self.stake(id)) * u128::from(later.total_stake())
-        };
-        self.reaches(self.stake_of(has_lost), 40)
+        let seats =
+            |of: &Committee| Vec::from_iter(of.validators.values().map(|it| (it.entry.vote_key, it.stake)));
+        seats(self) != seats(later)
     }
 
     pub(crate) fn total_stake(&self) -> u64 {

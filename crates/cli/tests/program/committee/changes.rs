@@ -37,7 +37,8 @@ fn a_newcomer_that_waits_in_init_joins_from_an_empty_disk_and_its_votes_count() 
     chain.start(2..3);
     chain.votes_in(1, 1..3);
     chain.pay(2, "after.json");
-    chain.verifies(&["before.json", "after.json"]);
+    chain.verifies(&["after.json"]);
+    chain.renews("before.json");
 }
 
 #[test]
@@ -198,7 +199,8 @@ fn a_chain_of_protocol_1_moves_to_protocol_2_with_its_first_change_and_keeps_its
     chain.votes_in(1, 0..2);
     assert_eq!(chain.status(0)["chain_id"], chain.folder.chain_id().to_string());
     chain.pay(1, "after.json");
-    chain.verifies(&["before.json", "after.json"]);
+    chain.verifies(&["after.json"]);
+    chain.renews("before.json");
 }
 
 #[test]

@@ -1,6 +1,13 @@
 //! Receipts of a committee that has retired, offline and renewed.
 
+use std::sync::Arc;
+
 use rustix::process::Signal;
+use tidewater_chain::{
+    Aggregate, Certificate, Claim, Finality, KeySigner, Receipt, Signer, ValidatorIndex, ValidatorKeys,
+    Verifier,
+};
+use tidewater_node::ValidatorKey;
 
 use crate::chain::Chain;
 use crate::common::{Folder, eventually};
@@ -83,4 +90,48 @@ fn a_retired_committees_receipt_is_valid_only_once_renewed_and_a_forged_one_neve
         folder.write("line.json", line);
         folder.ok("verify line.json");
     }
+}
+
+/// The keys of three members that stay sign here, in place of the votes that a skipped block has on record.
+#[test]
+fn a_receipt_that_one_leaver_of_five_has_completed_is_never_valid_and_a_true_one_is_once_renewed() {
+    let chain = Chain::founded(&[1; 5], 0, "");
+    let (folder, api) = (&chain.folder, chain.api());
+    folder.ok(&format!(
+        "transfer --key shop.key --to {} --amount 10 --receipt true.json {api}",
+        folder.account("bo")
+    ));
+    chain.propose("--remove v0", 0..5);
+    chain.enact();
+    chain.votes_in(1, 1..5);
+
+    let founders =
+        Arc::new(tidewater_chain::Chain::from_json(folder.read("genesis.json").as_bytes()).unwrap());
+    let mut file: serde_json::Value = serde_json::from_str(&folder.read("true.json")).unwrap();
+    let mut receipt: Receipt = serde_json::from_value(file.clone()).unwrap();
+    receipt.block.header.slices += 1;
+    let claim = Claim::FastFinal(receipt.block.header.id(&founders.id()));
+    let keys = |id| {
+        ValidatorKeys::from_seed(
+            &ValidatorKey::read(&folder.path(&format!("v{id}/validator.key"))).unwrap().seed,
+        )
+    };
+    let votes = Vec::from_iter(
+        (0..4).map(|id| KeySigner::new(founders.clone(), keys(id)).sign_vote(claim.vote()).signature),
+    );
+    let votes = Some(Aggregate {
+        signers: (0..4).map(ValidatorIndex).collect(),
+        signature: founders.sum(&votes).unwrap(),
+    });
+    receipt.block.descendants.clear();
+    receipt.block.finality = Finality::OneRound(Certificate { claim, votes, fallback_votes: None });
+    file["block"] = serde_json::json!(receipt.block);
+    folder.write("skipped.json", file.to_string());
+    folder.ok("verify skipped.json");
+
+    eventually("the epochs", || folder.json(&format!("epochs {api}"))["epoch"] == 1);
+    ends(folder, "verify skipped.json", 5, "untied");
+    ends(folder, &format!("renew skipped.json {api}"), 1, "forged");
+    folder.ok(&format!("renew true.json {api}"));
+    folder.ok("verify true.json");
 }

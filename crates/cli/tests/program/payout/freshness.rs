@@ -106,7 +106,7 @@ fn where_no_barrier_is_signed_a_line_ends_unpaid_once_the_sender_can_pay_itself(
     assert_eq!(balance(folder, folder.ok("address shop.key"), &rent.api), AMOUNT / 2);
 
     rent.leave(0);
-    rent.pay_at(&follower, "j", 3, "a fifth of the stake");
+    rent.pay_at(&follower, "j", 3, "60% of the stake");
     assert_eq!(rent.outcome(), "undecided");
     rent.pay("j", 3, "0 undecided and 1 unpaid");
 }
@@ -125,7 +125,7 @@ fn a_barrier_just_past_the_margin_has_no_line_called_unpaid() {
     assert!(said.contains("check the clock"), "it should have gone on to the next period: {said}");
 }
 
-/// A fifth of a retired committee can sign a barrier, but cannot date a block.
+/// Retired keys that sign a barrier for a replay must still have a clock that agrees with its dates.
 #[test]
 fn a_signed_barrier_does_not_make_up_for_a_block_with_an_old_date() {
     let rent = Rent::with(32, "");

@@ -65,13 +65,13 @@ async fn beside_refusers(stage: &Stage, fork: &Stage, status: u16, refusals: usi
 }
 
 /// Has read of the change in a file. Nothing has told it that the boundary has passed.
-fn from_file(stage: &Stage) -> Epochs {
+pub(super) fn from_file(stage: &Stage) -> Epochs {
     let epochs = fresh(stage);
     epochs.read(&stage.world.test.chain.epochs_file()).unwrap();
     epochs
 }
 
-fn informed(stage: &Stage, nodes: Vec<Endpoint>, patience_ms: u64) -> Client {
+pub(super) fn informed(stage: &Stage, nodes: Vec<Endpoint>, patience_ms: u64) -> Client {
     let (patience, long) = (Duration::from_millis(patience_ms), Duration::from_secs(120));
     Client::with_epochs(from_file(stage).into(), nodes).with_timing(Timing {
         patience,
@@ -80,7 +80,7 @@ fn informed(stage: &Stage, nodes: Vec<Endpoint>, patience_ms: u64) -> Client {
     })
 }
 
-async fn look_up(client: &Client, transfer: &Transfer) -> Result<Option<Receipt>, Error> {
+pub(super) async fn look_up(client: &Client, transfer: &Transfer) -> Result<Option<Receipt>, Error> {
     client.receipt(&transfer.id(&client.chain().id()), None).await
 }
 
@@ -225,10 +225,10 @@ async fn payments_go_on_between_a_retirements_announcement_and_its_boundary() {
     stage.grow(2);
     let (paid, honest) = (*stage.truth().last().unwrap(), || stage.world.serve(Conduct::Honest));
     let told_by_node = |nodes| Client::with_epochs(fresh(&stage).into(), nodes);
-    let told_by_file = informed(&stage, vec![honest().await, honest().await], 30_000);
-    for client in
-        [told_by_node(vec![honest().await]), told_by_node(beside_a_busy_node(&stage).await), told_by_file]
+    for nodes in
+        [vec![honest().await], beside_a_busy_node(&stage).await, vec![honest().await, honest().await]]
     {
+        let client = told_by_node(nodes);
         client.sync_epochs().await.unwrap();
         assert_eq!(client.chain().latest_epoch().number, 1);
         assert_eq!(client.height().await, Ok(stage.world.height()));
@@ -410,9 +410,7 @@ async fn no_majority_of_nodes_makes_a_retirement_pending_that_was_announced_long
     assert!(faults.iter().all(|it| it.1 == Fault::Untied), "{faults:?}");
 }
 
-/// Honest nodes of a slow chain look the same.
 #[tokio::test]
-#[should_panic(expected = "it believes the forgers")]
 async fn no_majority_of_nodes_makes_a_retirement_pending_on_the_day_of_its_announcement() {
     let stage = founded();
     stage.grow(announce_retirement(&stage));
