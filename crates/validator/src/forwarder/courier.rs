@@ -130,11 +130,14 @@ impl Courier {
         from_fn(|| self.unsent.pop_if(&is_needless)).take(MAX_AT_ONCE).collect()
     }
 
-    /// As many as may be sent now.
-    pub(super) fn take(&mut self, now: Time) -> Vec<TransferId> {
+    /// As many as may be sent now. A transfer could be sent later by `slack`, and still reach the same block.
+    pub(super) fn take(&mut self, now: Time, slack: Duration) -> Vec<TransferId> {
         let waiting = self.unsent.len();
         let ripe = if now >= self.gap_until { waiting } else { waiting - waiting % TRANSFERS_PER_MESSAGE };
-        self.gap_until = now + self.answer_wait.min(self.timing.tick / 2);
+        if ripe == waiting {
+            let fill = (slack / 2).clamp(self.timing.tick / 2, self.timing.longest_fill);
+            self.gap_until = now + self.answer_wait.min(fill);
+        }
         // Credit may be overdrawn to fill a datagram, or each answer would set off one as empty as the last.
         let left = self.line.credit_left();
         let count = ripe.min(left.next_multiple_of(TRANSFERS_PER_MESSAGE)).min(MAX_AT_ONCE);

@@ -118,3 +118,18 @@ fn with_no_window_near_nothing_is_taken_or_checked_and_leftovers_go_a_part_at_a_
         assert_eq!((forward(&mut intake, HONEST, 0..1), intake.deadline()), (0, None));
     }
 }
+
+#[test]
+fn a_few_late_transfers_are_passed_on_but_neither_a_backlog_nor_an_endless_trickle() {
+    let late = |bursts: &[usize]| {
+        let mut intake = next_leader();
+        intake.set_block_limit(10 * DIRECT_ONE_IN);
+        let pass = |&count: &usize| {
+            forward(&mut intake, LIAR, 0..count);
+            while check(&mut intake).is_some() {}
+            intake.take_late().len()
+        };
+        Vec::from_iter(bursts.iter().map(pass))
+    };
+    assert_eq!([late(&[4, 4, 4, 4]), late(&[11])], [vec![4, 4, 2, 0], vec![0]]);
+}
