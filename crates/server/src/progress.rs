@@ -39,6 +39,8 @@ pub enum Notice {
         verdicts: Vec<Admission>,
         /// Any transfer that is submitted by then will be final as soon as if it were submitted now.
         unhurried_until: Instant,
+        /// Whether a new transfer would now be called busy, whoever sent it.
+        is_full: bool,
     },
     /// Sent by [`Progress::announce`].
     Final {

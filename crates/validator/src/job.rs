@@ -88,7 +88,7 @@ pub enum Job {
     /// Check some of a block's signatures.
     Signatures(Signatures),
     /// Check transfers that were forwarded to us, each with its forwarder.
-    Forwarded(Vec<(ValidatorId, Transfer)>),
+    Forwarded(Vec<(ValidatorId, Transfer)>, crate::Traffic),
     /// Check the certificates of an old block, from this peer.
     Finality(ValidatorId, Box<Finality>),
     /// Hash, certify or restore a snapshot.
@@ -124,6 +124,8 @@ pub enum Outcome {
     Forwarded {
         /// Those that their senders signed.
         genuine: Vec<Forwarded>,
+        /// What they were forwarded as.
+        traffic: crate::Traffic,
         /// Who forwarded the others.
         forgers: Vec<ValidatorId>,
     },
@@ -149,7 +151,7 @@ impl Job {
             Self::Votes(check) if !check.is_search() => Lane::Votes,
             Self::Words(check) if !check.is_search() => Lane::Votes,
             Self::Encode { .. } => Lane::Slices,
-            Self::Forwarded(_) => Lane::Intake,
+            Self::Forwarded(..) => Lane::Intake,
             Self::Votes(_) | Self::Words(_) | Self::Rebuild(_) | Self::Hash(..) | Self::Finality(..) => {
                 Lane::Workers
             }
@@ -178,7 +180,7 @@ impl Job {
             // A piece costs about half as much. That must count, or junk slices would make the workers seem slow.
             Self::Rebuild(rebuild) => Some(usize::from(rebuild.slice().header.needed) / 2),
             Self::Signatures(signatures) => Some(signatures.transfers().len()),
-            Self::Forwarded(transfers) => Some(transfers.len()),
+            Self::Forwarded(transfers, _) => Some(transfers.len()),
             Self::Votes(_)
             | Self::Words(_)
             | Self::Encode { .. }
@@ -209,7 +211,7 @@ impl Job {
             Self::Signatures(it) => {
                 Outcome::Signatures(it.source, verifier.check_all_transfers(it.transfers()))
             }
-            Self::Forwarded(forwarded) => {
+            Self::Forwarded(forwarded, traffic) => {
                 let transfers: Vec<_> = forwarded.iter().map(|&(_, transfer)| transfer).collect();
                 let (mut genuine, mut forgers) = (Vec::with_capacity(transfers.len()), Vec::new());
                 for ((forwarder, transfer), signed) in
@@ -221,7 +223,7 @@ impl Job {
                         forgers.push(forwarder)
                     }
                 }
-                Outcome::Forwarded { genuine, forgers }
+                Outcome::Forwarded { genuine, forgers, traffic }
             }
             Self::Finality(from, finality) => {
                 Outcome::Finality(from, finality.verify(verifier).is_ok().then_some(finality))
@@ -287,7 +289,7 @@ impl std::fmt::Debug for Job {
             Self::Rebuild(rebuild) => write!(f, "Rebuild({:?})", rebuild.slice().header),
             Self::Hash(slot, index, _) => write!(f, "Hash({slot}.{index})"),
             Self::Signatures(it) => write!(f, "Signatures({:?}, {:?})", it.source, it.range),
-            Self::Forwarded(transfers) => write!(f, "Forwarded({} transfers)", transfers.len()),
+            Self::Forwarded(transfers, _) => write!(f, "Forwarded({} transfers)", transfers.len()),
             Self::Finality(from, finality) => write!(f, "Finality({:?} from {from})", finality.block()),
             Self::Snapshot(work) => work.fmt(f),
             Self::Epoch(_) => write!(f, "Epoch"),
@@ -320,7 +322,8 @@ mod tests {
             assert_eq!(signatures(Source::Slices(1), transfers).into_iter().all(is_good), place.is_none());
         }
         for (second, expected) in [(genuine, vec![]), (forged, vec![2])] {
-            let outcome = Job::Forwarded(vec![(1, genuine), (2, second)]).run(&*test.chain);
+            let outcome =
+                Job::Forwarded(vec![(1, genuine), (2, second)], crate::Traffic::Ordinary).run(&*test.chain);
             assert!(matches!(outcome, Outcome::Forwarded { forgers, .. } if forgers == expected));
         }
     }

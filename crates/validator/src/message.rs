@@ -67,7 +67,7 @@ pub enum Message {
     Finality(Box<Finality>),
     /// Transfers for a leader.
     Forward {
-        /// Names the datagram in the answer.
+        /// Names the datagram in the answer, and tells its [`Traffic`](crate::Traffic).
         number: u32,
         /// The transfers.
         transfers: Vec<Transfer>,
@@ -76,7 +76,7 @@ pub enum Message {
     Taken {
         /// Which, in runs.
         numbers: Vec<RangeInclusive<u32>>,
-        /// About how long the receiver's next transfer would wait for a block, behind those that the leader has.
+        /// About how long the receiver's next transfer of the same traffic would wait for a block, behind those that the leader has.
         queue_ms: u16,
     },
     /// Measures the round trip. Carries a stamp that only its sender can make or read.

@@ -26,7 +26,7 @@ impl Brake {
     pub fn delay(&self, job: &Job) -> Duration {
         let transfers = match job {
             Job::Signatures(signatures) => signatures.transfers().len(),
-            Job::Forwarded(transfers) => transfers.len(),
+            Job::Forwarded(transfers, _) => transfers.len(),
             _ => 0,
         };
         Duration::from_micros(self.us_per_transfer.load(Relaxed).into()) * transfers as u32

@@ -1,5 +1,6 @@
 //! Checks signatures, and hands the good transfers to the machine.
 
+use std::cell::Cell;
 use std::collections::HashMap;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
@@ -8,11 +9,13 @@ use std::time::{Duration, Instant};
 use parking_lot::Mutex;
 use tidewater_api::Code;
 use tidewater_chain::Batch;
+use tidewater_validator::Admission;
 use tokio::runtime::Handle;
 use tokio::sync::Semaphore;
 use tokio::task::yield_now;
 use tokio::time::sleep_until;
 
+use super::refusals::Refusals;
 use super::scheduler::{Queue, Scheduler};
 use super::{Outcome, Waiter};
 use crate::service::Service;
@@ -26,11 +29,6 @@ const MAX_GAP: Duration = Duration::from_millis(10);
 
 /// A smaller batch is checked sooner than another thread is woken and has warmed its caches.
 const LEAST_HANDED_OVER: usize = 256;
-
-/// Checking pauses this long for each transfer that is told "busy". Clients send those again, so without a pause their retries
-/// would grow until they took the core thread's time from the blocks.
-const PAUSE_PER_REFUSAL: Duration = Duration::from_micros(20);
-const LONGEST_PAUSE: Duration = Duration::from_millis(50);
 
 /// The threads that check merchants' large batches.
 pub(crate) struct Checkers {
@@ -46,7 +44,7 @@ pub(super) struct Intake {
     tickets: Mutex<HashMap<u64, Vec<Waiter>>>,
     /// Until then no transfer gains by going on sooner.
     unhurried_until: Mutex<Instant>,
-    paused_until: Mutex<Instant>,
+    refusals: Mutex<Refusals>,
 }
 
 impl Intake {
@@ -58,7 +56,7 @@ impl Intake {
             next_ticket,
             tickets,
             unhurried_until: Instant::now().into(),
-            paused_until: Instant::now().into(),
+            refusals: Mutex::default(),
         }
     }
 
@@ -74,10 +72,6 @@ impl Intake {
                     () = sleep_until(due.into()) => {}
                     () = self.scheduler.filled(queue) => {}
                 }
-            }
-            let paused_until = *self.paused_until.lock();
-            if Instant::now() < paused_until {
-                sleep_until(paused_until.into()).await;
             }
             // Transfers stay in their queues until a thread is free, so that a better standing can still overtake them.
             let thread = idle.clone().acquire_owned().await;
@@ -120,11 +114,29 @@ impl Intake {
         self.tickets.lock().remove(&ticket).unwrap_or_default()
     }
 
-    /// The machine had no room for so many transfers.
-    pub(super) fn on_refused(&self, count: usize) {
-        let mut paused_until = self.paused_until.lock();
-        let now = Instant::now();
-        *paused_until = (now.max(*paused_until) + PAUSE_PER_REFUSAL * count as u32).min(now + LONGEST_PAUSE);
+    /// Notes whose transfers the machine had no room for, and says whether there were any.
+    pub(super) fn on_verdicts(&self, waiters: &[Waiter], verdicts: &[Admission], is_full: bool) -> bool {
+        let refusal = |(waiter, verdict): (&Waiter, &Admission)| match *verdict {
+            Admission::Busy { retry_after } => Some((waiter.transfer.payment.sender, retry_after)),
+            _ => None,
+        };
+        let refused = Vec::from_iter(waiters.iter().zip(verdicts).filter_map(refusal));
+        self.refusals.lock().note(Instant::now(), &refused, is_full);
+        !refused.is_empty()
+    }
+
+    /// Answers the lines of streams for which the machine has just had no room. A request of its own costs more than its check.
+    pub(super) fn refuse_early(&self, waiters: &mut Vec<Waiter>) {
+        let (refusals, now, wait) = (self.refusals.lock(), Instant::now(), Cell::new(None));
+        let is_refused = |waiter: &mut Waiter| {
+            wait.set(waiter.line.and_then(|_| refusals.of(now, &waiter.transfer.payment.sender)));
+            wait.get().is_some()
+        };
+        let refused = Vec::from_iter(waiters.extract_if(.., is_refused).map(|it| (it, wait.get())));
+        drop(refusals);
+        for (waiter, retry_after) in refused {
+            waiter.answer(Outcome::Rejected { code: Code::Busy, retry_after });
+        }
     }
 
     /// Lets batches grow until then.

@@ -9,6 +9,7 @@
 mod credit;
 mod holding;
 mod intake;
+mod refusals;
 mod reputation;
 mod scheduler;
 mod seats;
@@ -68,7 +69,8 @@ impl Desk {
     }
 
     /// Takes up to [`MAX_BATCH`] transfers.
-    pub(crate) async fn submit(&self, caller: &Arc<Caller>, waiters: Vec<Waiter>) {
+    pub(crate) async fn submit(&self, caller: &Arc<Caller>, mut waiters: Vec<Waiter>) {
+        self.intake.refuse_early(&mut waiters);
         self.intake.scheduler.join(caller, waiters).await;
     }
 }

@@ -47,11 +47,10 @@ pub(super) async fn serve(intake: Arc<Intake>, mut notices: Notices) {
     loop {
         tokio::select! {
             notice = notices.recv() => match notice {
-                Some(Notice::Admitted { ticket, verdicts, unhurried_until }) => {
+                Some(Notice::Admitted { ticket, verdicts, unhurried_until, is_full }) => {
                     let waiters = intake.redeem(ticket);
-                    let busy = verdicts.iter().filter(|verdict| matches!(verdict, Admission::Busy { .. })).count();
-                    intake.on_refused(busy);
-                    intake.take_time(if busy > 0 { Instant::now() + BUSY_FOR } else { unhurried_until });
+                    let is_busy = intake.on_verdicts(&waiters, &verdicts, is_full);
+                    intake.take_time(if is_busy { Instant::now() + BUSY_FOR } else { unhurried_until });
                     waiting.judge(waiters.into_iter().zip(verdicts));
                 }
                 Some(Notice::Final { block, proof, at }) => {

@@ -40,7 +40,9 @@ impl Backend for Stalled {
     fn submit(&self, ticket: u64, batch: Batch) -> bool {
         let verdicts = vec![Admission::Pending; batch.ids().len()];
         self.admitted.fetch_add(verdicts.len(), Relaxed);
-        self.progress.notify(Notice::Admitted { ticket, verdicts, unhurried_until: Instant::now() }).is_ok()
+        self.progress
+            .notify(Notice::Admitted { ticket, verdicts, unhurried_until: Instant::now(), is_full: false })
+            .is_ok()
     }
 
     fn snapshots(&self) -> Asked<'_, Vec<Certified>> {

@@ -1,25 +1,24 @@
-//! Paces what we forward to a leader, and finds what was lost on the way.
+//! Paces one kind of traffic that we forward to a leader, and finds what was lost on the way.
 //!
 //! Every validator sends to the same leader at once. If each sent all it had, and again whenever an answer was late, a
 //! leader that fell behind would be buried. So only so much may be unanswered, and a datagram counts as lost only once a
 //! later one has been answered. Silence is met with a single datagram, at growing intervals, whose answer tells all.
 
 use std::collections::{BTreeMap, VecDeque};
-use std::iter::from_fn;
 use std::ops::RangeInclusive;
 use std::time::Duration;
 
-use tidewater_chain::{DEFAULT_BLOCK_LIMIT, TransferId, ValidatorId};
+use tidewater_chain::{DEFAULT_BLOCK_LIMIT, ValidatorId};
 
-use super::unsent::Unsent;
-use crate::Time;
+use super::outbox::Handle;
 use crate::message::TRANSFERS_PER_MESSAGE;
 use crate::policy::Timing;
 use crate::policy::forwarder::{GAP_PER_FORWARDER, MAX_AT_ONCE};
+use crate::{Time, Traffic};
 
 #[derive(Debug)]
 struct Datagram {
-    ids: Vec<TransferId>,
+    handles: Vec<Handle>,
     /// When the answer would come if nothing held it up.
     expected_at: Time,
 }
@@ -54,9 +53,10 @@ impl Line {
 
 #[derive(Debug)]
 pub(super) struct Courier {
+    traffic: Traffic,
     timing: Timing,
     full_block: usize,
-    unsent: Unsent,
+    unsent: VecDeque<Handle>,
     /// When each of the latest new transfers came, as far as a block would hold them.
     arrivals: VecDeque<Time>,
     /// The longest that a leader holds back its answer.
@@ -65,19 +65,28 @@ pub(super) struct Courier {
     gap_until: Time,
     next_number: u32,
     line: Line,
+    congested_until: Time,
 }
 
 impl Courier {
-    pub(super) fn new(validators: usize, full_block: usize, timing: Timing, first_number: u32) -> Self {
+    pub(super) fn new(
+        traffic: Traffic,
+        validators: usize,
+        full_block: usize,
+        timing: Timing,
+        first_number: u32,
+    ) -> Self {
         Self {
+            traffic,
             timing,
             full_block,
-            unsent: Unsent::default(),
+            unsent: VecDeque::new(),
             arrivals: VecDeque::new(),
             answer_wait: GAP_PER_FORWARDER * validators as u32,
             gap_until: Time::ZERO,
             next_number: first_number,
             line: Line::default(),
+            congested_until: Time::ZERO,
         }
     }
 
@@ -85,14 +94,24 @@ impl Courier {
         (self.full_block, self.timing) = (full_block, timing);
     }
 
-    pub(super) fn push_new(&mut self, now: Time, id: TransferId, is_piled: bool) {
+    pub(super) fn push_new(&mut self, now: Time, handle: Handle) {
         self.arrivals.truncate(self.full_block - 1);
         self.arrivals.push_front(now);
-        self.unsent.push_new(id, is_piled);
+        self.unsent.push_back(handle);
     }
 
-    pub(super) fn push_old(&mut self, ids: Vec<TransferId>, is_piled: impl Fn(&TransferId) -> bool) {
-        self.unsent.push_old(ids, is_piled);
+    /// These have waited longest, so they go first.
+    pub(super) fn push_old(&mut self, handles: Vec<Handle>) {
+        handles.into_iter().rev().for_each(|handle| self.unsent.push_front(handle));
+    }
+
+    /// A leader has more of this traffic than its next block can take.
+    pub(super) fn on_congestion(&mut self, now: Time) {
+        self.congested_until = now + self.timing.congestion;
+    }
+
+    pub(super) fn is_congested(&self, now: Time) -> bool {
+        now < self.congested_until
     }
 
     pub(super) fn unsent(&self) -> usize {
@@ -121,17 +140,18 @@ impl Courier {
     pub(super) fn deadline(&self) -> Option<Time> {
         let Line { leader, paused_until, .. } = self.line;
         let due = if self.unsent.len() >= TRANSFERS_PER_MESSAGE { Time::ZERO } else { self.gap_until };
-        let blocked = self.unsent.len() == 0 || (leader.is_some() && self.line.credit_left() == 0);
+        let blocked = self.unsent.is_empty() || (leader.is_some() && self.line.credit_left() == 0);
         (!blocked).then(|| due.max(paused_until))
     }
 
     /// Takes from the front those that need no sending after all. They use no credit, so it must not pace them.
-    pub(super) fn take_needless(&mut self, is_needless: impl Fn(&TransferId) -> bool) -> Vec<TransferId> {
-        from_fn(|| self.unsent.pop_if(&is_needless)).take(MAX_AT_ONCE).collect()
+    pub(super) fn take_needless(&mut self, is_needless: impl Fn(Handle) -> bool) -> Vec<Handle> {
+        let count = self.unsent.iter().take(MAX_AT_ONCE).take_while(|&&it| is_needless(it)).count();
+        self.unsent.drain(..count).collect()
     }
 
     /// As many as may be sent now. A transfer could be sent later by `slack`, and still reach the same block.
-    pub(super) fn take(&mut self, now: Time, slack: Duration) -> Vec<TransferId> {
+    pub(super) fn take(&mut self, now: Time, slack: Duration) -> Vec<Handle> {
         let waiting = self.unsent.len();
         let ripe = if now >= self.gap_until { waiting } else { waiting - waiting % TRANSFERS_PER_MESSAGE };
         if ripe == waiting {
@@ -141,28 +161,28 @@ impl Courier {
         // Credit may be overdrawn to fill a datagram, or each answer would set off one as empty as the last.
         let left = self.line.credit_left();
         let count = ripe.min(left.next_multiple_of(TRANSFERS_PER_MESSAGE)).min(MAX_AT_ONCE);
-        from_fn(|| self.unsent.pop_if(|_| true)).take(count).collect()
+        self.unsent.drain(..count).collect()
     }
 
     /// Numbers a datagram whose answer the wires would bring at `back_at`.
-    pub(super) fn track(&mut self, ids: Vec<TransferId>, back_at: Time) -> u32 {
-        self.line.in_flight += ids.len();
+    pub(super) fn track(&mut self, handles: Vec<Handle>, back_at: Time) -> u32 {
+        self.line.in_flight += handles.len();
         self.line.owes_try = false;
         self.next_number = self.next_number.wrapping_add(1);
-        self.line
-            .unanswered
-            .insert(self.next_number, Datagram { ids, expected_at: back_at + self.answer_wait });
-        self.next_number
+        let number = self.traffic.number(self.next_number);
+        self.line.unanswered.insert(number, Datagram { handles, expected_at: back_at + self.answer_wait });
+        number
     }
 
     /// Says whether this answers a datagram that was waiting for it. Each transfer that is taken earns credit for another.
-    pub(super) fn on_taken(&mut self, now: Time, from: ValidatorId, runs: Vec<RangeInclusive<u32>>) -> bool {
+    pub(super) fn on_taken(&mut self, now: Time, from: ValidatorId, runs: &[RangeInclusive<u32>]) -> bool {
         let line = &mut self.line;
         let mut is_news = false;
-        for run in runs.into_iter().filter(|run| line.leader == Some(from) && !run.is_empty()) {
-            for (_, Datagram { ids, expected_at }) in line.unanswered.extract_if(run, |_, _| true) {
-                line.in_flight -= ids.len();
-                line.earned += ids.len();
+        for run in runs.iter().filter(|run| line.leader == Some(from) && !run.is_empty()) {
+            for (_, Datagram { handles, expected_at }) in line.unanswered.extract_if(run.clone(), |_, _| true)
+            {
+                line.in_flight -= handles.len();
+                line.earned += handles.len();
                 line.answered_up_to = line.answered_up_to.max(expected_at);
                 (line.silent_since, line.tries, is_news) = (now, 0, true);
             }
@@ -183,7 +203,7 @@ impl Courier {
     }
 
     /// The transfers to send again.
-    pub(super) fn take_lost(&mut self, now: Time) -> Vec<TransferId> {
+    pub(super) fn take_lost(&mut self, now: Time) -> Vec<Handle> {
         let (line, mut lost) = (&mut self.line, Vec::new());
         while let Some(oldest) = line.unanswered.first_entry() {
             let expected_at = oldest.get().expected_at;
@@ -196,7 +216,7 @@ impl Courier {
                 }
                 (line.silent_since, line.tries, line.owes_try) = (now, line.tries + 1, true);
             }
-            lost.extend(oldest.remove().ids);
+            lost.extend(oldest.remove().handles);
         }
         line.in_flight -= lost.len();
         lost

@@ -5,21 +5,18 @@
 //! as soon as a new one would find room. If it fails only beside its sender's others, it is kept until they too have been judged.
 //! Clients decide how many transfers there are, so they are gone through a part at a time.
 
-use std::cmp::Reverse;
-use std::collections::{HashMap, VecDeque};
+use std::collections::VecDeque;
 use std::hint::black_box;
-use std::ops::Range;
 
-use foldhash::fast::FixedState;
-use indexmap::IndexMap;
 use tidewater_chain::{Address, Block, Height, Payment, Slot, Transfer, TransferId, Window};
 use tidewater_ledger::{Ledger, Promised, Rejection};
 
-use crate::Time;
+use super::senders::Senders;
+use super::table::{Place, Table};
 use crate::policy::forwarder::{
-    EQUAL_BLOCKS, LIGHT_SENDER, PENDING_BLOCKS, PILE, REVIEWED_AT_ONCE, THROUGHPUT_BLOCKS, USUAL_BLOCKS,
-    WAITING_BLOCKS,
+    LIGHT_SENDER, PENDING_BLOCKS, REVIEWED_AT_ONCE, THROUGHPUT_BLOCKS, WAITING_BLOCKS,
 };
+use crate::{Time, Traffic};
 
 /// So many transfers are looked up together. Their cache misses overlap, and what those bring stays in the nearest cache.
 pub(super) const WARMED_AT_ONCE: usize = 64;
@@ -38,89 +35,105 @@ enum Stage {
     Unpayable,
 }
 
+/// Names one stay of a transfer in the outbox, and finds it without a look-up. It may outlast that stay.
+#[derive(Debug, Clone, Copy, Default, PartialEq, Eq)]
+pub(super) struct Handle {
+    place: Place,
+    serial: u32,
+}
+
 #[derive(Debug)]
 struct Pending {
     transfer: Transfer,
     stage: Stage,
-    /// The last window whose leader was sent it, and when. `None` while the courier has it.
+    serial: u32,
+    /// Its sender's place in the tally, unless it is unpayable.
+    sender: Place,
+    /// What it was last queued as.
+    traffic: Traffic,
+    /// The last window whose leader was sent it, and when. `None` while a courier has it.
     sent: Option<(Window, Time)>,
     /// The final height at which the ledger was last asked about it.
     judged_at: Height,
 }
 
-/// The sums over the pending transfers.
+/// The sums over the pending transfers that are payable.
 #[derive(Debug)]
 struct Tally {
-    /// For each sender, how many are payable, and what those add up to.
-    senders: HashMap<Address, (usize, u128), FixedState>,
+    senders: Senders,
     waiting: usize,
 }
 
 impl Tally {
-    fn add(&mut self, payment: &Payment, stage: Stage) {
-        if stage == Stage::Unpayable {
-            return;
-        }
-        self.waiting += usize::from(stage == Stage::Waiting);
-        let (count, amount) = self.senders.entry(payment.sender).or_default();
-        (*count, *amount) = (*count + 1, *amount + u128::from(payment.amount));
-    }
-
-    fn subtract(&mut self, payment: &Payment, stage: Stage) {
-        if stage == Stage::Unpayable {
-            return;
-        }
-        self.waiting -= usize::from(stage == Stage::Waiting);
-        match self.senders.get_mut(&payment.sender) {
-            Some((count @ 2.., amount)) => {
-                (*count, *amount) = (*count - 1, *amount - u128::from(payment.amount))
-            }
-            _ => drop(self.senders.remove(&payment.sender)),
-        }
-    }
-
     fn restage(&mut self, pending: &mut Pending, stage: Stage) {
         let old = std::mem::replace(&mut pending.stage, stage);
-        if [old, stage].contains(&Stage::Unpayable) {
-            self.add(&pending.transfer.payment, stage);
-            self.subtract(&pending.transfer.payment, old);
-        } else {
-            self.waiting =
-                self.waiting + usize::from(stage == Stage::Waiting) - usize::from(old == Stage::Waiting);
+        self.waiting =
+            self.waiting + usize::from(stage == Stage::Waiting) - usize::from(old == Stage::Waiting);
+        match [old, stage].map(|it| it == Stage::Unpayable) {
+            [true, false] => pending.sender = self.senders.add(&pending.transfer.payment),
+            [false, true] => self.senders.subtract(pending.sender, pending.transfer.payment.amount),
+            _ => {}
+        }
+    }
+}
+
+/// How much a sender claims, which decides how much of any room is open to it.
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+pub(super) enum Weight {
+    Light,
+    Fair,
+    Piled,
+}
+
+impl Weight {
+    /// That of one who has so many `pending`, and brings another.
+    pub(super) fn of(pending: usize, fair_share: usize) -> Self {
+        match pending {
+            ..LIGHT_SENDER => Self::Light,
+            _ if pending < fair_share => Self::Fair,
+            _ => Self::Piled,
         }
     }
 
-    /// Brings these senders' sums into the processor's cache, in a loop so short that the misses overlap.
-    fn warm<'a>(&self, senders: impl Iterator<Item = &'a Address>) {
-        black_box(senders.filter(|sender| self.senders.contains_key(*sender)).count());
+    pub(super) fn traffic(self) -> Traffic {
+        if self == Self::Piled { Traffic::Pile } else { Traffic::Ordinary }
+    }
+
+    pub(super) fn fits(self, held: usize, room: usize) -> bool {
+        let eighths = match self {
+            Self::Light => 8,
+            Self::Fair => 7,
+            Self::Piled => 6,
+        };
+        held < room * eighths / 8
     }
 }
 
 #[derive(Debug)]
 pub(super) struct Outbox {
-    pending: IndexMap<TransferId, Pending, FixedState>,
+    pending: Table<TransferId, Pending>,
+    next_serial: u32,
     tally: Tally,
-    /// Where the last review began. They go from the end down, for a removal moves the last transfer into the gap: so
-    /// none is ever passed over.
-    reviewed_from: usize,
+    /// Where the last review ended. They go from the highest place down.
+    reviewed_from: Place,
     /// All that counted towards their senders' sums in the last round of reviews had been judged at this height or later.
     all_judged_at: Height,
     /// The same for the parts of this round so far.
     parts_judged_at: Height,
-    finals_by_block: VecDeque<usize>,
-    congested_until: Time,
+    /// For each traffic.
+    finals_by_block: VecDeque<[usize; 2]>,
 }
 
 impl Outbox {
     pub(super) fn new(seed: u64) -> Self {
         Self {
-            pending: IndexMap::with_hasher(FixedState::with_seed(seed)),
-            tally: Tally { senders: HashMap::with_hasher(FixedState::with_seed(seed)), waiting: 0 },
+            pending: Table::new(seed),
+            next_serial: 0,
+            tally: Tally { senders: Senders::new(seed), waiting: 0 },
             reviewed_from: 0,
             all_judged_at: 0,
             parts_judged_at: Height::MAX,
             finals_by_block: VecDeque::new(),
-            congested_until: Time::ZERO,
         }
     }
 
@@ -128,113 +141,117 @@ impl Outbox {
         self.pending.len()
     }
 
-    /// Whether the transfer is here, and has not expired by the final `height`.
-    pub(super) fn is_pending(&self, id: &TransferId, height: Height) -> bool {
-        self.pending.get(id).is_some_and(|pending| pending.transfer.payment.expires > height)
+    /// How many are on their way to a block.
+    pub(super) fn waiting(&self) -> usize {
+        self.tally.waiting
     }
 
-    /// Whether the transfer's sender has a pile here.
-    pub(super) fn is_piled(&self, id: &TransferId) -> bool {
-        self.pending.get(id).is_some_and(|pending| self.count_of(&pending.transfer.payment.sender) > PILE)
+    /// The transfer, if it is here and has not expired by the final `height`.
+    pub(super) fn find(&self, id: &TransferId, height: Height) -> Option<Handle> {
+        let place = self.pending.find(id)?;
+        (self.pending[place].transfer.payment.expires > height).then(|| self.handle(place))
     }
 
-    /// How many transfers the sender has here, but for the unpayable.
-    fn count_of(&self, sender: &Address) -> usize {
-        self.tally.senders.get(sender).map_or(0, |&(count, _)| count)
+    fn handle(&self, place: Place) -> Handle {
+        Handle { place, serial: self.pending[place].serial }
+    }
+
+    fn get(&self, Handle { place, serial }: Handle) -> Option<&Pending> {
+        self.pending.get(place).filter(|pending| pending.serial == serial)
     }
 
     /// The sender's transfers, but for the unpayable.
     pub(super) fn promised_by(&self, sender: &Address) -> Promised {
-        self.tally.senders.get(sender).copied().unwrap_or_default()
+        self.tally.senders.of(sender)
     }
 
-    /// Whether we take another transfer of `sender`, while the courier has so many `unsent`. `equal_share` is a block's
-    /// transfers, divided among all validators.
-    ///
-    /// Under congestion only the unsent count. If those on their way did, a slow way would leave leaders with too little.
-    pub(super) fn has_room(
-        &self,
-        now: Time,
-        sender: &Address,
-        unsent: usize,
-        (full_block, equal_share): (usize, usize),
-    ) -> bool {
-        let small_room = self.usual_per_block() * USUAL_BLOCKS + equal_share * EQUAL_BLOCKS;
-        self.pending.len() < PENDING_BLOCKS * full_block
-            && self.fits(sender, self.tally.waiting, WAITING_BLOCKS * full_block)
-            && (!self.is_congested(now) || self.fits(sender, unsent.min(self.tally.waiting), small_room))
+    /// See [`Senders::fair_share`].
+    pub(super) fn fair_share(&self, room: usize) -> usize {
+        self.tally.senders.fair_share(room)
     }
 
-    fn fits(&self, sender: &Address, held: usize, room: usize) -> bool {
-        held < room * 3 / 4 || (held < room && self.count_of(sender) < LIGHT_SENDER)
+    /// Whether memory allows another transfer of such a sender.
+    pub(super) fn has_room(&self, weight: Weight, full_block: usize) -> bool {
+        self.len() < PENDING_BLOCKS * full_block && weight.fits(self.waiting(), WAITING_BLOCKS * full_block)
     }
 
     /// Gets ready to be asked about each of these.
     pub(super) fn warm(&self, ids: &[TransferId], transfers: &[Transfer]) {
         black_box(self.places_of(ids));
-        self.tally.warm(transfers.iter().map(|transfer| &transfer.payment.sender));
+        self.tally.senders.warm(transfers.iter().map(|transfer| &transfer.payment.sender));
     }
 
     /// Where those of `ids` are that are here. Looking them all up first lets the cache misses overlap.
-    fn places_of(&self, ids: &[TransferId]) -> Vec<usize> {
-        if self.pending.is_empty() {
+    fn places_of(&self, ids: &[TransferId]) -> Vec<Place> {
+        if self.len() == 0 {
             return Vec::new();
         }
-        ids.iter().filter_map(|id| self.pending.get_index_of(id)).collect()
+        ids.iter().filter_map(|id| self.pending.find(id)).collect()
     }
 
-    /// Takes a transfer that could be paid at the final `height`.
-    pub(super) fn insert(&mut self, id: TransferId, transfer: Transfer, height: Height) {
-        self.tally.add(&transfer.payment, Stage::Waiting);
-        self.pending.insert(id, Pending { transfer, stage: Stage::Waiting, sent: None, judged_at: height });
-    }
-
-    /// How many of our transfers a block has lately held.
-    pub(super) fn usual_per_block(&self) -> usize {
-        self.finals_by_block.iter().sum::<usize>() / THROUGHPUT_BLOCKS
-    }
-
-    /// The transfers among `ids` that still wait for a block, which are now being sent for `window`.
-    pub(super) fn dispatch(
+    /// Takes a transfer that is not here, and could be paid at the final `height`.
+    pub(super) fn insert(
         &mut self,
-        now: Time,
-        window: Window,
-        ids: &[TransferId],
-    ) -> Vec<(TransferId, Transfer)> {
-        let dispatch = |id: &TransferId| {
-            let pending = self.pending.get_mut(id)?;
-            pending.sent = Some((window, now));
-            (pending.stage == Stage::Waiting).then_some((*id, pending.transfer))
-        };
-        ids.iter().filter_map(dispatch).collect()
+        id: TransferId,
+        transfer: &Transfer,
+        height: Height,
+        traffic: Traffic,
+    ) -> Handle {
+        let (serial, sender) = (self.next_serial, self.tally.senders.add(&transfer.payment));
+        (self.next_serial, self.tally.waiting) = (serial.wrapping_add(1), self.tally.waiting + 1);
+        let (transfer, stage) = (*transfer, Stage::Waiting);
+        let pending = Pending { transfer, stage, serial, sender, traffic, sent: None, judged_at: height };
+        Handle { place: self.pending.insert(id, pending), serial }
     }
 
-    /// Takes back the transfers among `ids` that were sent, and returns them to be sent again.
-    pub(super) fn recall(&mut self, mut ids: Vec<TransferId>) -> Vec<TransferId> {
-        ids.retain(|id| {
-            let Some(pending) = self.pending.get_mut(id) else { return false };
+    /// How many of our transfers of each traffic a block has lately held.
+    pub(super) fn usual_per_block(&self) -> [usize; 2] {
+        Traffic::BOTH
+            .map(|it| self.finals_by_block.iter().map(|block| block[it]).sum::<usize>() / THROUGHPUT_BLOCKS)
+    }
+
+    /// Notes that these are being sent for `window`, and keeps only those that still wait for a block.
+    pub(super) fn dispatch(&mut self, now: Time, window: Window, handles: &mut Vec<Handle>) {
+        handles.retain(|&handle| {
+            self.get(handle).is_some() && {
+                let pending = &mut self.pending[handle.place];
+                pending.sent = Some((window, now));
+                pending.stage == Stage::Waiting
+            }
+        });
+    }
+
+    /// A transfer that is here, and its id.
+    pub(super) fn read(&self, handle: Handle) -> (&TransferId, &Transfer) {
+        (self.pending.key(handle.place), &self.pending[handle.place].transfer)
+    }
+
+    /// Takes back those of these transfers that were sent, and returns them to be sent again as the traffic that they now are.
+    pub(super) fn recall(&mut self, handles: Vec<Handle>, fair_share: usize) -> [Vec<Handle>; 2] {
+        let mut recalled = [Vec::new(), Vec::new()];
+        for handle in handles {
+            if self.get(handle).is_none() {
+                continue;
+            }
+            let pending = &mut self.pending[handle.place];
             if let Stage::Seen(_) = pending.stage {
                 self.tally.restage(pending, Stage::Waiting);
             }
-            pending.sent.take().is_some()
-        });
-        ids
+            if pending.stage == Stage::Waiting {
+                let (count, _) = self.tally.senders.at(pending.sender);
+                pending.traffic = Weight::of(count - 1, fair_share).traffic();
+            }
+            recalled[pending.traffic].extend(pending.sent.take().map(|_| handle));
+        }
+        recalled
     }
 
-    pub(super) fn is_waiting(&self, id: &TransferId) -> bool {
-        self.pending.get(id).is_some_and(|pending| pending.stage == Stage::Waiting)
+    pub(super) fn is_waiting(&self, handle: Handle) -> bool {
+        self.get(handle).is_some_and(|pending| pending.stage == Stage::Waiting)
     }
 
-    pub(super) fn is_seen(&self, id: &TransferId) -> bool {
-        self.pending.get(id).is_some_and(|pending| matches!(pending.stage, Stage::Seen(_)))
-    }
-
-    pub(super) fn on_congestion(&mut self, until: Time) {
-        self.congested_until = until;
-    }
-
-    pub(super) fn is_congested(&self, now: Time) -> bool {
-        now < self.congested_until
+    pub(super) fn is_seen(&self, handle: Handle) -> bool {
+        self.get(handle).is_some_and(|pending| matches!(pending.stage, Stage::Seen(_)))
     }
 
     /// Notes the transfers that a block in `slot` holds.
@@ -252,32 +269,35 @@ impl Outbox {
         &self,
         mut may_stand: impl FnMut(Slot) -> bool,
         mut missed: impl FnMut(Window, Time) -> bool,
-        was_passed_over: impl Fn(Window, Time) -> bool,
-    ) -> Vec<TransferId> {
-        let missing = self.pending[self.up_for_review()].iter().filter(|(_, pending)| {
+        was_passed_over: impl Fn(Window, Time, Traffic) -> bool,
+    ) -> Vec<Handle> {
+        let missing = self.up_for_review().into_iter().rev().filter(|&place| {
+            let pending = &self.pending[place];
             pending.sent.is_some_and(|(window, at)| match pending.stage {
                 Stage::Unpayable => missed(window, at),
-                Stage::Waiting => missed(window, at) || was_passed_over(window, at),
+                Stage::Waiting => missed(window, at) || was_passed_over(window, at, pending.traffic),
                 // Having seen it there, we may have held it back from a later leader, or not made up for its loss.
                 Stage::Seen(slot) => !may_stand(slot) && (Window::of(slot) < window || missed(window, at)),
             })
         });
-        missing.map(|(id, _)| *id).collect()
+        let mut missing = Vec::from_iter(missing.map(|place| self.handle(place)));
+        missing.sort_by_key(|it| it.serial.wrapping_sub(self.next_serial));
+        missing
     }
 
     /// Judges a transfer again if it was set aside, and says whether it is on its way now. One that lacks only room stays aside.
     pub(super) fn reconsider(
         &mut self,
         ledger: &Ledger,
-        id: &TransferId,
+        handle: Handle,
         full_block: usize,
     ) -> Option<Result<bool, Rejection>> {
-        let payment = self.pending.get(id).filter(|it| it.stage == Stage::Unpayable)?.transfer.payment;
-        let funds = ledger.check_funds_among(&payment, self.promised_by(&payment.sender));
-        let goes_on =
-            funds.map(|()| self.fits(&payment.sender, self.tally.waiting, WAITING_BLOCKS * full_block));
+        let payment = self.get(handle).filter(|it| it.stage == Stage::Unpayable)?.transfer.payment;
+        let promised = self.promised_by(&payment.sender);
+        let fits = Weight::of(promised.0, 0).fits(self.waiting(), WAITING_BLOCKS * full_block);
+        let goes_on = ledger.check_funds_among(&payment, promised).map(|()| fits);
         if goes_on == Ok(true) {
-            self.tally.restage(&mut self.pending[id], Stage::Waiting);
+            self.tally.restage(&mut self.pending[handle.place], Stage::Waiting);
         }
         Some(goes_on)
     }
@@ -286,17 +306,16 @@ impl Outbox {
     pub(super) fn drop_unpayable(
         &mut self,
         ledger: &Ledger,
-        missing: &mut Vec<TransferId>,
+        missing: &mut Vec<Handle>,
         full_block: usize,
     ) -> Vec<(TransferId, Rejection)> {
         let mut dropped = Vec::new();
-        missing.retain(|id| {
-            self.reconsider(ledger, id, full_block).unwrap_or(Ok(true)).unwrap_or_else(|rejection| {
-                let Pending { transfer, judged_at, .. } = &self.pending[id];
+        missing.retain(|&handle| {
+            self.reconsider(ledger, handle, full_block).unwrap_or(Ok(true)).unwrap_or_else(|rejection| {
+                let Pending { transfer, judged_at, .. } = &self.pending[handle.place];
                 if *judged_at <= self.all_judged_at || ledger.check_funds(&transfer.payment, (0, 0)).is_err()
                 {
-                    self.remove(id);
-                    dropped.push((*id, rejection));
+                    dropped.push((self.remove(handle.place), rejection));
                 }
                 false
             })
@@ -306,22 +325,25 @@ impl Outbox {
 
     /// Holds the transfers up for review against the final state, and moves on to the next ones. Returns the expired.
     pub(super) fn review(&mut self, ledger: &Ledger) -> Vec<TransferId> {
-        let (places, height) = (self.up_for_review(), ledger.tip().height);
-        self.reviewed_from = places.start;
-        let one_in = if self.tally.waiting > REVIEWED_AT_ONCE { SAMPLED_ONE_IN } else { 1 };
+        let (mut places, height) = (self.up_for_review(), ledger.tip().height);
+        self.reviewed_from = places.last().copied().unwrap_or(0);
+        let one_in = if self.waiting() > REVIEWED_AT_ONCE { SAMPLED_ONE_IN } else { 1 };
         let (mut expired, mut sample, mut rest) = (Vec::new(), Vec::new(), Vec::new());
-        for (place, (id, pending)) in places.clone().zip(&self.pending[places.clone()]).rev() {
+        places.retain(|&place| {
+            let pending = &self.pending[place];
             if pending.transfer.payment.expires <= height {
-                expired.push(*id);
-            } else if pending.stage == Stage::Waiting && pending.judged_at < height {
+                expired.push(self.remove(place));
+                return false;
+            }
+            if pending.stage == Stage::Waiting && pending.judged_at < height {
                 // Each has its turn once in so many blocks, and their turns are spread out.
-                let turn = |height: Height| (height + Height::from(id.0[0])) / one_in;
+                let turn = |height: Height| (height + Height::from(self.pending.key(place).0[0])) / one_in;
                 if turn(pending.judged_at) < turn(height) { &mut sample } else { &mut rest }.push(place);
             }
-        }
-        expired.iter().for_each(|id| self.tally.restage(&mut self.pending[id], Stage::Unpayable));
-        if self.judge(ledger, &sample) {
-            self.judge(ledger, &rest);
+            true
+        });
+        if self.judge(ledger, &mut sample) {
+            self.judge(ledger, &mut rest);
             // Some may have failed only beside others that have failed since.
             for &place in sample.iter().chain(&rest).rev() {
                 let Pending { transfer: Transfer { payment, .. }, stage, .. } = &self.pending[place];
@@ -332,75 +354,78 @@ impl Outbox {
                 }
             }
         }
-        let counted = self.pending[places].values().filter(|it| it.stage != Stage::Unpayable);
+        let counted =
+            places.iter().map(|&place| &self.pending[place]).filter(|it| it.stage != Stage::Unpayable);
         self.parts_judged_at =
             counted.map(|it| it.judged_at).fold(self.parts_judged_at.min(height), Height::min);
-        if self.reviewed_from == 0 {
+        if self.pending.below(self.reviewed_from).next().is_none() {
             self.all_judged_at = std::mem::replace(&mut self.parts_judged_at, Height::MAX);
+            self.reviewed_from = 0;
         }
-        expired.iter().for_each(|id| _ = self.remove(id));
         expired
     }
 
-    /// Asks the ledger about the waiting transfers at these places, and says whether any is unpayable.
-    fn judge(&mut self, ledger: &Ledger, places: &[usize]) -> bool {
-        let waiting = self.tally.waiting;
+    /// Asks the ledger about the waiting transfers at these places, the latest first, and says whether any is unpayable.
+    fn judge(&mut self, ledger: &Ledger, places: &mut [Place]) -> bool {
+        let waiting = self.waiting();
+        places.sort_by_cached_key(|&place| self.next_serial.wrapping_sub(self.pending[place].serial));
         for places in places.chunks(WARMED_AT_ONCE) {
-            let payments = || places.iter().map(|&place| &self.pending[place].transfer.payment);
-            ledger.warm(payments());
-            self.tally.warm(payments().map(|payment| &payment.sender));
+            ledger.warm(places.iter().map(|&place| &self.pending[place].transfer.payment));
             for &place in places {
-                self.pending[place].judged_at = ledger.tip().height;
-                let payment = self.pending[place].transfer.payment;
-                let (count, sum) = self.promised_by(&payment.sender);
-                if ledger.check_funds_among(&payment, (count - 1, sum - u128::from(payment.amount))).is_err()
-                {
-                    self.tally.restage(&mut self.pending[place], Stage::Unpayable);
+                let pending = &mut self.pending[place];
+                pending.judged_at = ledger.tip().height;
+                let (payment, (count, sum)) =
+                    (&pending.transfer.payment, self.tally.senders.at(pending.sender));
+                if ledger.check_funds_among(payment, (count - 1, sum - u128::from(payment.amount))).is_err() {
+                    self.tally.restage(pending, Stage::Unpayable);
                 }
             }
         }
-        self.tally.waiting < waiting
+        self.waiting() < waiting
     }
 
-    fn up_for_review(&self) -> Range<usize> {
-        let end = if (1..self.len()).contains(&self.reviewed_from) { self.reviewed_from } else { self.len() };
-        end.saturating_sub(REVIEWED_AT_ONCE)..end
+    fn up_for_review(&self) -> Vec<Place> {
+        let end = if self.reviewed_from == 0 { Place::MAX } else { self.reviewed_from };
+        let mut places = Vec::with_capacity(REVIEWED_AT_ONCE.min(self.len()));
+        places.extend(self.pending.below(end).take(REVIEWED_AT_ONCE));
+        places
     }
 
     /// Forgets the transfers that the final `block` holds.
     pub(super) fn on_final(&mut self, block: &Block) {
-        let mut places = self.places_of(block.body().ids());
-        self.finals_by_block.truncate(THROUGHPUT_BLOCKS - 1);
-        self.finals_by_block.push_front(places.len());
-        // From the end down, so that no removal moves one that is yet to go.
-        places.sort_unstable_by_key(|&place| Reverse(place));
-        places.dedup();
-        for places in places.chunks(WARMED_AT_ONCE) {
-            let removed = places.iter().filter_map(|&place| self.pending.swap_remove_index(place));
-            let removed =
-                Vec::from_iter(removed.map(|(_, pending)| (pending.transfer.payment, pending.stage)));
-            self.tally.warm(removed.iter().map(|(payment, _)| &payment.sender));
-            removed.iter().for_each(|(payment, stage)| self.tally.subtract(payment, *stage));
+        let mut finals = [0; 2];
+        for ids in block.body().ids().chunks(4 * WARMED_AT_ONCE) {
+            let places = self.places_of(ids);
+            let payable =
+                places.iter().map(|&it| &self.pending[it]).filter(|it| it.stage != Stage::Unpayable);
+            black_box(payable.map(|it| self.tally.senders.at(it.sender).0).sum::<usize>());
+            for place in places {
+                let Some(pending) = self.pending.get(place) else { continue };
+                finals[pending.traffic] += 1;
+                self.remove(place);
+            }
         }
+        self.finals_by_block.truncate(THROUGHPUT_BLOCKS - 1);
+        self.finals_by_block.push_front(finals);
+        self.pending.shrink();
+        self.tally.senders.shrink();
     }
 
     /// Takes out all that the blocks which a leap has passed over may hold.
     pub(super) fn on_leap(&mut self, ledger: &Ledger) -> Vec<TransferId> {
-        let mut settled = Vec::new();
-        self.pending.retain(|id, Pending { transfer: Transfer { payment, .. }, stage, .. }| {
-            let is_open = payment.expires > ledger.tip().height && !ledger.is_spent(id, payment.expires);
-            if !is_open {
-                self.tally.subtract(payment, *stage);
-                settled.push(*id);
-            }
-            is_open
-        });
-        settled
+        let is_settled = |&place: &Place| {
+            let Payment { expires, .. } = self.pending[place].transfer.payment;
+            expires <= ledger.tip().height || ledger.is_spent(self.pending.key(place), expires)
+        };
+        let settled = Vec::from_iter(self.pending.below(Place::MAX).filter(is_settled));
+        settled.into_iter().map(|place| self.remove(place)).collect()
     }
 
-    fn remove(&mut self, id: &TransferId) -> bool {
-        let removed = self.pending.swap_remove(id);
-        removed.inspect(|pending| self.tally.subtract(&pending.transfer.payment, pending.stage)).is_some()
+    fn remove(&mut self, place: Place) -> TransferId {
+        let id = *self.pending.key(place);
+        self.tally.restage(&mut self.pending[place], Stage::Unpayable);
+        self.pending.remove(place);
+        id
     }
 }
 

@@ -9,9 +9,12 @@ use std::ops::RangeInclusive;
 use rangemap::RangeInclusiveSet;
 use tidewater_chain::ValidatorId;
 
-use crate::Time;
 use crate::message::RUNS_PER_MESSAGE;
 use crate::policy::forwarder::GAP_PER_FORWARDER;
+use crate::{Time, Traffic};
+
+/// Each traffic of a forwarder has a queue of its own to be told of.
+type Line = (ValidatorId, Traffic);
 
 #[derive(Debug, Default)]
 struct Account {
@@ -21,19 +24,20 @@ struct Account {
 
 #[derive(Debug, Default)]
 pub(super) struct Answers {
-    accounts: BTreeMap<ValidatorId, Account>,
-    due: VecDeque<(Time, ValidatorId)>,
+    accounts: BTreeMap<Line, Account>,
+    due: VecDeque<(Time, Line)>,
 }
 
 impl Answers {
     pub(super) fn on_taken(&mut self, now: Time, forwarder: ValidatorId, number: u32) {
-        let Account { taken, is_owed } = self.accounts.entry(forwarder).or_default();
+        let line = (forwarder, Traffic::of(number));
+        let Account { taken, is_owed } = self.accounts.entry(line).or_default();
         taken.insert(number..=number);
         if let Some(oldest) = taken.first().filter(|_| taken.len() > RUNS_PER_MESSAGE) {
             taken.remove(oldest.clone());
         }
         if !std::mem::replace(is_owed, true) {
-            self.due.push_back((now + GAP_PER_FORWARDER * self.accounts.len() as u32, forwarder));
+            self.due.push_back((now + GAP_PER_FORWARDER * self.accounts.len() as u32, line));
         }
     }
 
@@ -42,12 +46,12 @@ impl Answers {
     }
 
     /// The next answer that is due.
-    pub(super) fn poll(&mut self, now: Time) -> Option<(ValidatorId, Vec<RangeInclusive<u32>>)> {
+    pub(super) fn poll(&mut self, now: Time) -> Option<(Line, Vec<RangeInclusive<u32>>)> {
         self.deadline().filter(|&due| now >= due)?;
-        let (_, forwarder) = self.due.pop_front()?;
-        let account = self.accounts.get_mut(&forwarder)?;
+        let (_, line) = self.due.pop_front()?;
+        let account = self.accounts.get_mut(&line)?;
         account.is_owed = false;
-        Some((forwarder, account.taken.iter().cloned().collect()))
+        Some((line, account.taken.iter().cloned().collect()))
     }
 }
 

@@ -136,7 +136,7 @@ fn a_block_holds_only_what_can_be_paid_and_nothing_twice() {
         transfer,
     };
     let transfers = [paid, unpaid, small, small].map(own).to_vec();
-    ours.on_own(&mut bench.cx, transfers);
+    ours.on_own(&mut bench.cx, Traffic::Ordinary, transfers);
     assert_eq!(first.next_block(Some(1)).unwrap().body().transfers(), [paid, small]);
 }
 
@@ -155,7 +155,10 @@ fn before_our_turn_we_check_only_on_idle_workers_and_say_how_long_our_queue_is()
     let forwarder = (bench.cx.me + 1) % 5;
     ours.expect_transfers(&bench.cx, view!(bench));
     ours.on_forward(&bench.cx, forwarder, 1, vec![bench.test.transfer(0, 1, 1, 0, 10)]);
-    assert_eq!([1, 2].map(|limit| ours.queue_for(&bench.cx, forwarder, limit).as_millis()), [400, 200]);
+    assert_eq!(
+        [1, 2].map(|limit| ours.queue_for(&bench.cx, forwarder, Traffic::Ordinary, limit).as_millis()),
+        [400, 200]
+    );
 
     bench.wait(Duration::from_secs(1));
     bench.cx.effects.backlog().on_begun(bench.cx.now, None, 1);
@@ -225,7 +228,7 @@ fn what_we_have_taken_for_a_window_is_kept_when_absent_leaders_before_it_return(
             ours.expect_transfers(&bench.cx, view!(bench));
         }
         ours.on_forward(&bench.cx, absent, 1, vec![bench.test.transfer(0, 1, 1, 0, 10)]);
-        ours.intake.ahead_of(absent)
+        ours.intake.ahead_of(absent, Traffic::Ordinary)
     };
     assert_eq!([None, Some(absent), None].map(|silent| hear_all_but(&mut bench, silent)), [0, 1, 2]);
 }
@@ -265,6 +268,7 @@ fn under_a_cap_the_fee_account_pays_only_in_a_block_that_was_tried_on_its_parent
     ours.builder = Some(Builder::new(1, footing, cx.now + cx.timing.slot, cx.timing, &cx.tuning));
     ours.on_own(
         cx,
+        Traffic::Ordinary,
         transfers.map(|transfer| Forwarded { forwarder: me, id: transfer.id(&chain_id), transfer }).into(),
     );
     let mut first = First(bench, ours);

@@ -39,8 +39,8 @@ impl Desk {
         for _ in 0..count {
             let transfer = self.transfer([0, 1], amount, expires);
             let id = transfer.id(&self.test.chain.id());
-            self.outbox.insert(id, transfer, self.ledger.tip().height);
-            self.outbox.dispatch(Time::ZERO, Window(1), &[id]);
+            let handle = self.outbox.insert(id, &transfer, self.ledger.tip().height, Traffic::Ordinary);
+            self.outbox.dispatch(Time::ZERO, Window(1), &mut vec![handle]);
         }
     }
 
@@ -59,12 +59,13 @@ impl Desk {
     }
 
     fn missing(&self) -> usize {
-        self.outbox.missing(|_| false, |_, _| true, |_, _| false).len()
+        self.outbox.missing(|_| false, |_, _| true, |_, _, _| false).len()
     }
 
     /// Their window is over. Returns what the ledger says of each that is dropped.
     fn end_window(&mut self) -> Vec<Rejection> {
-        let mut ids = Vec::from_iter(self.outbox.pending.keys().copied());
+        let mut ids = Vec::from_iter(self.outbox.pending.below(Place::MAX).map(|it| self.outbox.handle(it)));
+        ids.reverse();
         self.outbox
             .drop_unpayable(&self.ledger, &mut ids, DEFAULT_BLOCK_LIMIT)
             .into_iter()
@@ -73,7 +74,7 @@ impl Desk {
     }
 
     fn has_room(&self) -> bool {
-        self.outbox.has_room(Time::ZERO, &self.test.allocations[2].address, 0, (DEFAULT_BLOCK_LIMIT, 8))
+        self.outbox.has_room(Weight::Light, DEFAULT_BLOCK_LIMIT)
     }
 }
 
@@ -143,12 +144,17 @@ fn a_payable_transfer_is_not_dropped_beside_one_that_has_yet_to_be_judged() {
         let [large, small] = [0, SAMPLED_ONE_IN as u8 - 1].map(|byte| tidewater_chain::Hash([byte; 32]));
         let take = |desk: &mut Desk, id: Option<TransferId>, sender, amount| {
             let transfer = desk.transfer([sender, 1], amount, 100);
-            desk.outbox.insert(id.unwrap_or(transfer.id(&desk.test.chain.id())), transfer, 0);
+            desk.outbox.insert(
+                id.unwrap_or(transfer.id(&desk.test.chain.id())),
+                &transfer,
+                0,
+                Traffic::Ordinary,
+            )
         };
-        take(&mut desk, Some(large), 0, 9_000);
-        (0..backlog).for_each(|_| take(&mut desk, None, 2, 1));
-        take(&mut desk, Some(small), 0, 1_000);
-        desk.outbox.dispatch(Time::ZERO, Window(1), &[large, small]);
+        let large_one = take(&mut desk, Some(large), 0, 9_000);
+        (0..backlog).for_each(|_| _ = take(&mut desk, None, 2, 1));
+        let small = take(&mut desk, Some(small), 0, 1_000);
+        desk.outbox.dispatch(Time::ZERO, Window(1), &mut vec![large_one, small]);
         if is_in_lost_block {
             desk.outbox.see(1, &[large]);
         }
@@ -157,10 +163,10 @@ fn a_payable_transfer_is_not_dropped_beside_one_that_has_yet_to_be_judged() {
         for _ in 0..=SAMPLED_ONE_IN {
             desk.review_all();
             dropped += desk.end_window().len();
-            desk.outbox.recall(vec![large]);
+            desk.outbox.recall(vec![large_one], 0);
             desk.pay_elsewhere([3, 1], LEAST);
         }
-        assert_eq!((dropped, desk.outbox.is_waiting(&small)), (1, true), "beside {backlog}");
+        assert_eq!((dropped, desk.outbox.is_waiting(small)), (1, true), "beside {backlog}");
     }
 }
 
@@ -180,9 +186,9 @@ fn a_review_looks_at_only_so_many_and_passes_none_over() {
     let mut desk = Desk::new();
     desk.submit(1, 1, 100);
     desk.submit(3 * REVIEWED_AT_ONCE, 1, 1);
-    let expiring = *desk.outbox.pending.get_index(1).unwrap().0;
+    let expiring = *desk.outbox.pending.key(1);
     desk.pay_elsewhere([2, 3], 1);
-    assert!(!desk.outbox.is_pending(&expiring, 1));
+    assert!(desk.outbox.find(&expiring, 1).is_none());
     for _ in 0..3 {
         assert_eq!(desk.missing(), REVIEWED_AT_ONCE);
         assert_eq!(desk.outbox.review(&desk.ledger).len(), REVIEWED_AT_ONCE);
@@ -197,7 +203,7 @@ fn a_leap_keeps_the_transfers_that_can_still_be_paid() {
     desk.submit(3, 1, 100);
     desk.submit(2, 1, 1);
     let paid = desk.transfer([0, 1], 1, 100);
-    desk.outbox.insert(paid.id(&desk.test.chain.id()), paid, 0);
+    desk.outbox.insert(paid.id(&desk.test.chain.id()), &paid, 0, Traffic::Ordinary);
     desk.references -= 1;
     desk.pay_elsewhere([0, 1], 1);
     desk.outbox.on_leap(&desk.ledger);
@@ -209,11 +215,25 @@ fn a_leap_keeps_the_transfers_that_can_still_be_paid() {
 fn a_backlog_is_judged_a_sample_at_a_time_and_each_transfer_has_its_turn() {
     let mut desk = Desk::new();
     desk.submit(2 * REVIEWED_AT_ONCE, 1, 100);
-    let judged = |desk: &Desk| desk.outbox.pending.values().filter(|it| it.judged_at > 0).count();
+    let judged = |desk: &Desk| {
+        desk.outbox.pending.below(Place::MAX).filter(|&it| desk.outbox.pending[it].judged_at > 0).count()
+    };
     for blocks in 1..=SAMPLED_ONE_IN as usize {
         desk.pay_elsewhere([2, 1], LEAST);
         desk.review_all();
         assert!(judged(&desk) <= desk.outbox.len() * (blocks + 1) / SAMPLED_ONE_IN as usize);
     }
     assert_eq!(judged(&desk), desk.outbox.len());
+}
+
+#[test]
+fn a_handle_that_outlasts_its_transfer_does_not_name_the_next_in_its_place() {
+    let mut desk = Desk::new();
+    desk.submit(1, 1, 1);
+    let stale = desk.outbox.handle(0);
+    desk.pay_elsewhere([2, 3], 1);
+    desk.review_all();
+    desk.submit(1, 1, 100);
+    assert!(desk.outbox.is_waiting(desk.outbox.handle(0)) && !desk.outbox.is_waiting(stale));
+    assert_eq!(desk.outbox.recall(vec![stale], 0), [[], []]);
 }

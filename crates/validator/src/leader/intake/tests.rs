@@ -25,14 +25,16 @@ fn next_leader() -> Intake {
 
 /// Returns how many were taken before the first refusal.
 fn forward(intake: &mut Intake, from: ValidatorId, numbers: Range<usize>) -> usize {
-    numbers.take_while(|&number| intake.take(Time::ZERO, from, vec![transfer(number)])).count()
+    numbers
+        .take_while(|&number| intake.take(Time::ZERO, from, Traffic::Ordinary, vec![transfer(number)]))
+        .count()
 }
 
 fn check(intake: &mut Intake) -> Option<Vec<(ValidatorId, Transfer)>> {
-    let job = intake.poll_job(Time::ZERO + JOB_WAIT, DEFAULT_BLOCK_LIMIT)?;
+    let (job, traffic) = intake.poll_job(Time::ZERO + JOB_WAIT, DEFAULT_BLOCK_LIMIT)?;
     intake.on_job_done();
     for &(forwarder, transfer) in &job {
-        intake.push(Forwarded { forwarder, id: transfer.id(&Hash::ZERO), transfer });
+        intake.extend(traffic, vec![Forwarded { forwarder, id: transfer.id(&Hash::ZERO), transfer }]);
     }
     Some(job)
 }
@@ -68,10 +70,10 @@ fn only_those_who_would_wait_long_hear_of_congestion() {
     let mut intake = next_leader();
     forward(&mut intake, LIAR, 0..TURN);
     forward(&mut intake, HONEST, 0..TURN / 2 - 1);
-    assert!(intake.ahead_of(LIAR) >= TURN);
-    assert!(intake.ahead_of(HONEST) < TURN);
+    assert!(intake.ahead_of(LIAR, Traffic::Ordinary) >= TURN);
+    assert!(intake.ahead_of(HONEST, Traffic::Ordinary) < TURN);
     forward(&mut intake, HONEST, TURN..TURN + 1);
-    assert!(intake.ahead_of(HONEST) >= TURN);
+    assert!(intake.ahead_of(HONEST, Traffic::Ordinary) >= TURN);
 }
 
 #[test]
@@ -85,7 +87,7 @@ fn each_forwarder_finds_its_share_of_the_room_and_no_more() {
 fn the_heaviest_sender_gets_one_turn_in_eight_beyond_its_forwarders() {
     let mut intake = next_leader();
     let heavy = |amount| Transfer { payment: Payment { amount, ..transfer(0).payment }, ..transfer(0) };
-    intake.take(Time::ZERO, LIAR, (1..=200).map(heavy).collect());
+    intake.take(Time::ZERO, LIAR, Traffic::Ordinary, (1..=200).map(heavy).collect());
     forward(&mut intake, HONEST, 1..200);
     while check(&mut intake).is_some() {}
     let tried = std::iter::from_fn(|| intake.pop()).take(160);
@@ -132,4 +134,25 @@ fn a_few_late_transfers_are_passed_on_but_neither_a_backlog_nor_an_endless_trick
         Vec::from_iter(bursts.iter().map(pass))
     };
     assert_eq!([late(&[4, 4, 4, 4]), late(&[11])], [vec![4, 4, 2, 0], vec![0]]);
+}
+
+#[test]
+fn a_forwarders_pile_holds_up_none_of_its_other_transfers_and_gets_a_quarter_beside_a_backlog() {
+    let mut intake = next_leader();
+    assert!(intake.take(Time::ZERO, HONEST, Traffic::Pile, (0..TURN).map(transfer).collect()));
+    while check(&mut intake).is_some() {}
+    assert!(intake.piles.checked() < TURN * 3 / 4, "a block's worth is enough to check");
+    assert_eq!(Traffic::BOTH.map(|it| intake.ahead_of(HONEST, it)), [0, TURN]);
+    forward(&mut intake, HONEST, TURN..TURN + 1);
+    assert_eq!(check(&mut intake), Some(vec![(HONEST, transfer(TURN))]));
+    assert_eq!(intake.pop().map(|it| it.transfer), Some(transfer(TURN)));
+
+    forward(&mut intake, LIAR, 0..1_000);
+    while check(&mut intake).is_some() {}
+    let piled_of = |intake: &mut Intake, count| {
+        std::iter::from_fn(|| intake.pop()).take(count).filter(|it| it.forwarder == HONEST).count()
+    };
+    assert_eq!(piled_of(&mut intake, 400), 100);
+    intake.allow_piles(7);
+    assert_eq!((piled_of(&mut intake, usize::MAX), intake.checked()), (7, 0));
 }
