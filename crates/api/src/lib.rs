@@ -4,6 +4,7 @@
 
 mod barrier;
 mod block;
+mod compact;
 mod epochs;
 mod members;
 mod money;
@@ -17,6 +18,7 @@ mod watch;
 
 pub use barrier::{Barrier, BarrierQuery, MAX_BARRIER_HOPS, MAX_BARRIER_WAIT, MinHeightQuery};
 pub use block::{BlockQuery, BlocksQuery, FinalBlock, FrameError, MAX_FRAME_BYTES, ProofQuery, abridge};
+pub use compact::{BINARY_LINE, READS_BINARY_LINES, ShortPaths, WITH_SHORT_PATHS, transfer_lines};
 pub use epochs::{EpochsPage, EpochsQuery};
 pub use members::{MemberStatus, Members, ProposalTaken, Seen};
 pub use money::{Amount, BusySender, MoneyStatus};

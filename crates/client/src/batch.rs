@@ -3,7 +3,7 @@
 use std::collections::{BTreeMap, BTreeSet, HashMap};
 
 use parking_lot::Mutex;
-use tidewater_api::{Code, HEARTBEAT_INTERVAL, Rejection, StreamEvent};
+use tidewater_api::{Code, HEARTBEAT_INTERVAL, Rejection, ShortPaths, StreamEvent};
 use tidewater_chain::{Height, Receipt, Transfer, TransferId};
 use tokio::time::{Instant, sleep, timeout};
 
@@ -123,8 +123,9 @@ impl Client {
         progress.lock().answering.extend(place);
         let mut heartbeats = Heartbeats::new(validator, self.timing.patience);
         let (mut receipts, mut codes) = (Receipts::new(self.verifier.clone()), HashMap::new());
-        let mut is_surveyed = false;
-        while let Some(event) = events.next().await? {
+        let (mut paths, mut is_surveyed) = (ShortPaths::default(), false);
+        while let Some(mut event) = events.next().await? {
+            paths.restore(&mut event);
             match event {
                 StreamEvent::Block { mut proof } => {
                     if !std::mem::replace(&mut is_surveyed, true) {

@@ -2,7 +2,7 @@
 
 use std::str::FromStr;
 use std::sync::Arc;
-use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
+use std::sync::atomic::{AtomicBool, AtomicUsize, Ordering::Relaxed};
 use std::time::Duration;
 
 use bytes::Bytes;
@@ -14,8 +14,8 @@ use hyper::http::request::Builder;
 use serde::de::DeserializeOwned;
 use tidewater_api::{
     Account, BINARY, Barrier, EpochsPage, Event, EvidenceList, FinalBlock, Leaps, NDJSON, Position, Problem,
-    SlotStatus, Statement, Status, StreamEvent, TransferStatus, WITH_UNDECIDED, WatchPage, Watchlist,
-    WatchlistSummary,
+    READS_BINARY_LINES, SlotStatus, Statement, Status, StreamEvent, TransferStatus, WITH_SHORT_PATHS,
+    WITH_UNDECIDED, WatchPage, Watchlist, WatchlistSummary, transfer_lines,
 };
 use tidewater_chain::{
     Address, BalanceProof, EpochNumber, Excerpt, Hash, Height, Slot, SnapshotCertificate, Transfer,
@@ -52,6 +52,8 @@ pub struct Endpoint {
     min_height: Option<Height>,
     silence: Option<Duration>,
     received: Arc<AtomicUsize>,
+    /// Whether its last stream of transfers said that it reads binary lines.
+    reads_binary: Arc<AtomicBool>,
 }
 
 impl FromStr for Endpoint {
@@ -67,6 +69,7 @@ impl FromStr for Endpoint {
             min_height: None,
             silence: None,
             received: Arc::default(),
+            reads_binary: Arc::default(),
         })
     }
 }
@@ -319,28 +322,57 @@ impl Endpoint {
 
     /// Opens a full-duplex stream: transfers go in, and their outcomes come out as they happen.
     pub async fn submit_stream(&self) -> Result<(Submitter, Lines<StreamEvent>), Fault> {
-        let (submitter, body) = Submitter::new();
-        Ok((submitter, self.submit_lines(body).await?.0))
+        let (mut submitter, body) = Submitter::new();
+        let (answers, _, reads_binary) = self.submit_lines(body, NDJSON, WITH_UNDECIDED).await?;
+        submitter.is_binary = reads_binary;
+        Ok((submitter, answers))
     }
 
     /// Submits `transfers` in one finite request, which passes a proxy that holds back a stream. The answer ends once each has
     /// its outcome.
     pub async fn submit_batch(&self, transfers: &[Transfer]) -> Result<Lines<StreamEvent>, Fault> {
-        Ok(self.open_batch(transfers).await?.0)
+        Ok(self.post_batch(transfers, WITH_UNDECIDED).await?.0)
     }
 
+    /// The same, with paths that [`tidewater_api::ShortPaths`] must restore.
     pub(crate) async fn open_batch(
         &self,
         transfers: &[Transfer],
     ) -> Result<(Lines<StreamEvent>, Link), Fault> {
-        self.submit_lines(Full::new(crate::stream::lines(transfers)).boxed()).await
+        self.post_batch(transfers, WITH_SHORT_PATHS).await
     }
 
-    async fn submit_lines(&self, body: Outgoing) -> Result<(Lines<StreamEvent>, Link), Fault> {
+    async fn post_batch(
+        &self,
+        transfers: &[Transfer],
+        accept: &str,
+    ) -> Result<(Lines<StreamEvent>, Link), Fault> {
+        let mut is_binary = self.reads_binary.load(Relaxed);
+        loop {
+            let (body, form) =
+                (Full::from(transfer_lines(transfers, is_binary)), if is_binary { BINARY } else { NDJSON });
+            // A proxy may refuse that form, and another node may answer at the same URL.
+            let answer = self.submit_lines(body.boxed(), form, accept).await;
+            self.reads_binary.store(matches!(answer, Ok((.., true))), Relaxed);
+            let (answers, link, reads_binary) = answer?;
+            if reads_binary || !std::mem::take(&mut is_binary) {
+                return Ok((answers, link));
+            }
+        }
+    }
+
+    /// Also says whether the node reads binary lines.
+    async fn submit_lines(
+        &self,
+        body: Outgoing,
+        form: &str,
+        accept: &str,
+    ) -> Result<(Lines<StreamEvent>, Link, bool), Fault> {
         let request = self.location.request(Method::POST, &self.with_proof("/v1/transfers/stream".into()));
-        let (answers, link) =
-            self.exchange(request.header(CONTENT_TYPE, NDJSON).header(ACCEPT, WITH_UNDECIDED), body).await?;
-        Ok((Lines::new(answers), link))
+        let (response, link) =
+            self.respond(request.header(CONTENT_TYPE, form).header(ACCEPT, accept), body).await?;
+        let reads_binary = response.headers().contains_key(READS_BINARY_LINES);
+        Ok((Lines::new(response.into_body()), link, reads_binary))
     }
 
     fn with_min_height(&self, path: &str) -> String {
@@ -376,12 +408,21 @@ impl Endpoint {
     }
 
     async fn exchange(&self, request: Builder, body: Outgoing) -> Result<(Incoming, Link), Fault> {
+        let (response, link) = self.respond(request, body).await?;
+        Ok((response.into_body(), link))
+    }
+
+    async fn respond(
+        &self,
+        request: Builder,
+        body: Outgoing,
+    ) -> Result<(hyper::Response<Incoming>, Link), Fault> {
         let request = request.body(body).map_err(Fault::unreachable)?;
         let (response, link) = self.http.send(request).await?;
-        let (head, body) = response.into_parts();
-        if head.status.is_success() {
-            return Ok((body, link));
+        if response.status().is_success() {
+            return Ok((response, link));
         }
+        let (head, body) = response.into_parts();
         let problem = serde_json::from_slice::<Problem>(&collect(body).await?);
         Err(problem.map_or_else(|_| Fault::of_proxy(head.status), Fault::from))
     }

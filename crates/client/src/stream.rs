@@ -23,7 +23,11 @@ pub struct StreamClosed;
 ///
 /// Read the answers at the same time, from another task: a validator stops reading from a client that does not.
 #[derive(Debug, Clone)]
-pub struct Submitter(mpsc::Sender<Bytes>);
+pub struct Submitter {
+    lines: mpsc::Sender<Bytes>,
+    /// Whether the node has said that it reads binary lines.
+    pub(crate) is_binary: bool,
+}
 
 impl Submitter {
     /// A submitter, and the request body that it feeds.
@@ -32,22 +36,16 @@ impl Submitter {
         let frames = futures_util::stream::poll_fn(move |context| {
             ready!(receiver.poll_recv(context)).map(|lines| Ok::<_, Infallible>(Frame::data(lines))).into()
         });
-        (Self(sender), StreamBody::new(frames).boxed())
+        (Self { lines: sender, is_binary: false }, StreamBody::new(frames).boxed())
     }
 
     /// Sends `transfers`, one a line. It waits while the connection is backed up.
     pub async fn send(&self, transfers: &[Transfer]) -> Result<(), StreamClosed> {
-        self.send_raw(lines(transfers)).await
+        self.send_raw(tidewater_api::transfer_lines(transfers, self.is_binary).into()).await
     }
 
     /// Sends bytes as they are: lines that were encoded beforehand, each with its newline.
     pub async fn send_raw(&self, lines: Bytes) -> Result<(), StreamClosed> {
-        self.0.send(lines).await.map_err(|_| StreamClosed)
+        self.lines.send(lines).await.map_err(|_| StreamClosed)
     }
-}
-
-pub(crate) fn lines(transfers: &[Transfer]) -> Bytes {
-    let mut lines = Vec::with_capacity(transfers.len() * 420);
-    transfers.iter().for_each(|transfer| tidewater_api::write_line(transfer, &mut lines));
-    lines.into()
 }

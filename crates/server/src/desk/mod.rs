@@ -54,7 +54,7 @@ impl Desk {
         let intake = Arc::new(Intake::new(node));
         on.strangers.spawn(intake.clone().serve(Queue::Strangers, None));
         on.merchants.spawn(intake.clone().serve(Queue::Merchants, Some(on.checkers)));
-        on.desk.spawn(waiting::serve(intake.clone(), notices));
+        on.desk.spawn(waiting::serve(intake.clone(), seats.clone(), notices));
         Self { intake, seats }
     }
 

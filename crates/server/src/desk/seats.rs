@@ -8,22 +8,26 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
 use std::time::Instant;
 
+use tidewater_chain::Rules;
+
 use super::reputation::Reputation;
 
 /// All that a connection can count on, whatever others do. It is enough to earn passes with.
 const OWN_SEATS: usize = 16;
-/// The most shared seats that one connection holds.
+/// The most shared seats that one connection holds, unless the chain's blocks hold more in a second.
 const MAX_BORROWED: usize = 65_536;
 /// Anyone can keep these full, so there are only enough for one connection.
 const OPEN_SEATS: usize = MAX_BORROWED;
-/// Eight full blocks' worth, which is about 150 MB of receipts.
-const RESERVED_SEATS: usize = 3 * MAX_BORROWED;
+/// There are reserved seats for so many connections. By default that is eight full blocks' worth, or about 150 MB of receipts.
+const RESERVED_CONNECTIONS: usize = 3;
 
 /// The shared seats. Lanes that take the last one at the same moment may each get it.
 #[derive(Clone, Default)]
 pub(crate) struct Seats {
     open: Taken,
     reserved: Taken,
+    /// How many transfers the chain's blocks hold in a second.
+    chain_rate: Arc<AtomicUsize>,
 }
 
 type Taken = Arc<AtomicUsize>;
@@ -36,6 +40,15 @@ pub(crate) struct Seat {
 }
 
 impl Seats {
+    /// Keeps enough for one merchant to fill the blocks of these `rules`.
+    pub(super) fn follow(&self, rules: &Rules) {
+        self.chain_rate.store(rules.block_limit() * 1000 / rules.slot_ms as usize, Relaxed);
+    }
+
+    fn most_borrowed(&self) -> usize {
+        self.chain_rate.load(Relaxed).max(MAX_BORROWED)
+    }
+
     pub(super) fn try_take(&self, reputation: &Arc<Reputation>) -> Option<Seat> {
         let mut counts = reputation.holding.counts.lock();
         let seat =
@@ -44,9 +57,11 @@ impl Seats {
             counts.own += 1;
             return seat(None);
         }
-        let taken = if counts.borrowed == MAX_BORROWED {
+        let taken = if counts.borrowed >= self.most_borrowed() {
             return None;
-        } else if counts.passes > 0 && self.reserved.load(Relaxed) < RESERVED_SEATS {
+        } else if counts.passes > 0
+            && self.reserved.load(Relaxed) < RESERVED_CONNECTIONS * self.most_borrowed()
+        {
             counts.passes -= 1;
             &self.reserved
         } else {
@@ -69,7 +84,7 @@ impl Seats {
 
     /// Whether half of the reserved ones are taken.
     pub(crate) fn are_short(&self) -> bool {
-        self.reserved.load(Relaxed) >= RESERVED_SEATS / 2
+        self.reserved.load(Relaxed) >= RESERVED_CONNECTIONS * self.most_borrowed() / 2
     }
 }
 
@@ -129,6 +144,13 @@ mod tests {
             Vec::from_iter(repeat_with(|| take_all(&seats, &Arc::default(), false)).take(8192).flatten());
         assert_eq!(held.len(), OPEN_SEATS + 8192 * OWN_SEATS);
         assert_eq!(take_all(&seats, &Arc::default(), true).len(), OWN_SEATS + MAX_BORROWED);
+    }
+
+    #[test]
+    fn a_merchant_can_keep_a_second_of_the_chains_largest_blocks_unanswered() {
+        let (seats, test) = (Seats::default(), tidewater_chain::testing::TestChain::new(&[1]));
+        seats.follow(&Rules { block_transfers: 30_000, slot_ms: 200, ..*test.chain.rules(1) });
+        assert_eq!(take_all(&seats, &Arc::default(), true).len(), OWN_SEATS + 150_000);
     }
 
     #[test]

@@ -14,7 +14,7 @@ use tokio::sync::Semaphore;
 use tokio::time::{MissedTickBehavior, interval};
 
 use super::settle::settle;
-use super::{IfUnpayable, Intake, MAX_BATCH, Outcome, Placed, Waiter};
+use super::{IfUnpayable, Intake, MAX_BATCH, Outcome, Placed, Seats, Waiter};
 use crate::progress::{Notice, Notices};
 use crate::service::Service;
 
@@ -38,7 +38,7 @@ struct Waiting {
     unpayable: Arc<Semaphore>,
 }
 
-pub(super) async fn serve(intake: Arc<Intake>, mut notices: Notices) {
+pub(super) async fn serve(intake: Arc<Intake>, seats: Seats, mut notices: Notices) {
     let unpayable = Semaphore::new(MOST_UNPAYABLE).into();
     let mut waiting =
         Waiting { node: intake.node.clone(), pending: HashMap::default(), height: 0, unpayable };
@@ -55,6 +55,7 @@ pub(super) async fn serve(intake: Arc<Intake>, mut notices: Notices) {
                 }
                 Some(Notice::Final { block, proof, at }) => {
                     waiting.answer(&block, &proof, at);
+                    seats.follow(waiting.node.chain.rules(block.header().slot));
                     waiting.node.registers.keep(block.header(), block.register());
                     if waiting.height % RETRY_BLOCKS == 1 {
                         waiting.retry_unpayable(&intake);

@@ -1,7 +1,7 @@
 //! Cuts a body into lines of bounded length, however it is chunked.
 
-use tidewater_api::{Code, MAX_TRANSFER_JSON_BYTES};
-use tidewater_chain::Transfer;
+use tidewater_api::{BINARY_LINE, Code, MAX_TRANSFER_JSON_BYTES};
+use tidewater_chain::{TRANSFER_BYTES, Transfer};
 
 /// A line's number, from 1, and what it holds.
 pub(super) type Line = (u64, Result<Transfer, Code>);
@@ -16,7 +16,11 @@ pub(super) struct Lines {
 impl Lines {
     /// Consumes `bytes` up to the end of the next line that is not blank, or all of them if no such line ends there.
     pub(super) fn next(&mut self, bytes: &mut &[u8]) -> Option<Line> {
-        while let Some(end) = memchr::memchr(b'\n', bytes) {
+        loop {
+            if *self.partial.first().or(bytes.first())? == BINARY_LINE {
+                return self.next_binary(bytes);
+            }
+            let Some(end) = memchr::memchr(b'\n', bytes) else { break };
             let rest = &bytes[..end];
             *bytes = &bytes[end + 1..];
             if let Some(line) = self.end_line(rest) {
@@ -25,6 +29,16 @@ impl Lines {
         }
         self.keep(std::mem::take(bytes));
         None
+    }
+
+    /// One that the body's end cuts short is no JSON, and so malformed.
+    fn next_binary(&mut self, bytes: &mut &[u8]) -> Option<Line> {
+        let lacking = (1 + TRANSFER_BYTES - self.partial.len()).min(bytes.len());
+        self.partial.extend_from_slice(bytes.split_off(..lacking)?);
+        let transfer = Transfer::from_bytes(self.partial[1..].first_chunk()?);
+        self.partial.clear();
+        self.ended += 1;
+        Some((self.ended, Ok(transfer)))
     }
 
     /// Ends the line with `rest`. The end of the body does so with nothing.
@@ -74,6 +88,22 @@ mod tests {
                 found,
                 [(1, Ok(transfer)), (3, Err(Code::TooLarge)), (4, Err(Code::Malformed)), (5, Ok(transfer))]
             );
+        }
+    }
+
+    #[test]
+    fn binary_lines_mix_with_json_may_hold_newlines_and_are_malformed_if_cut_short() {
+        let transfers = [TestChain::new(&[1]).transfer(0, 1, b'\n'.into(), 0, 9)];
+        let [json, binary] = [false, true].map(|it| tidewater_api::transfer_lines(&transfers, it));
+        let body = [&binary[..], &binary, &json, b"\n", &binary, &binary[..TRANSFER_BYTES]].concat();
+        for size in [1, 7, 160, 161, 162, body.len()] {
+            let (mut lines, mut found) = (Lines::default(), Vec::new());
+            for mut chunk in body.chunks(size) {
+                found.extend(std::iter::from_fn(|| lines.next(&mut chunk)));
+            }
+            found.extend(lines.end_line(&[]));
+            assert_eq!(found[..4], [1, 2, 3, 5].map(|line| (line, Ok(transfers[0]))));
+            assert_eq!(found[4..], [(6, Err(Code::Malformed))]);
         }
     }
 }

@@ -7,12 +7,15 @@ use std::{io, mem};
 use axum::Extension;
 use axum::body::{Body, Bytes};
 use axum::extract::{Query, State};
-use axum::http::HeaderMap;
 use axum::http::header::ACCEPT;
+use axum::http::{HeaderMap, HeaderValue};
 use axum::response::Response;
 use futures_util::StreamExt;
 use futures_util::stream::{iter, unfold};
-use tidewater_api::{HEARTBEAT_INTERVAL, Inclusion, NDJSON, ProofQuery, Rejection, StreamEvent, write_line};
+use tidewater_api::{
+    HEARTBEAT_INTERVAL, Inclusion, NDJSON, ProofQuery, READS_BINARY_LINES, Rejection, ShortPaths,
+    StreamEvent, write_line,
+};
 use tidewater_chain::{Height, Transfer};
 use tokio::sync::mpsc;
 use tokio::task::yield_now;
@@ -38,7 +41,10 @@ const HEADER_BYTES: usize = 450;
 /// `expired` or `rejected`. The answer ends when the input has ended and all of it is answered.
 ///
 /// If the node cannot see a line through that it has taken, it breaks the answer off. With
-/// `Accept: application/x-ndjson; undecided=true` it says `undecided` of that line, and of one that has become unpayable.
+/// `Accept: application/x-ndjson; undecided=true` it says `undecided` of that line, and of one that has become unpayable. With
+/// `paths=short` there, a path leaves out the upper levels that it shares with the last one since the last `block`.
+///
+/// A line may also be a zero byte and a transfer's 160 bytes, with no newline. The header `Tidewater-Binary-Lines` says so.
 #[utoipa::path(post, path = "/v1/transfers/stream", tag = "transfers", params(ProofQuery),
     request_body(content = Transfer, content_type = NDJSON),
     responses((status = 200, description = "One event a line", body = StreamEvent, content_type = NDJSON)))]
@@ -50,9 +56,11 @@ pub(super) async fn submit_many(
     headers: HeaderMap,
     body: Body,
 ) -> Response {
-    let accepted = headers.get_all(ACCEPT).into_iter().filter_map(|it| it.to_str().ok());
-    let knows_undecided =
-        accepted.flat_map(|it| it.split([',', ';'])).any(|it| it.trim() == "undecided=true");
+    let accepts = |parameter| {
+        let accepted = headers.get_all(ACCEPT).into_iter().filter_map(|it| it.to_str().ok());
+        accepted.flat_map(|it| it.split([',', ';'])).any(|it| it.trim() == parameter)
+    };
+    let (knows_undecided, has_short_paths) = (accepts("undecided=true"), accepts("paths=short"));
     // It tells the client how current the verdicts are, so it comes first.
     let mut opening = Vec::new();
     write_line(&StreamEvent::Heartbeat { height: api.node.height() }, &mut opening);
@@ -70,9 +78,21 @@ pub(super) async fn submit_many(
 
     let mut heartbeat = interval_at((Instant::now() + HEARTBEAT_INTERVAL).into(), HEARTBEAT_INTERVAL);
     heartbeat.set_missed_tick_behavior(MissedTickBehavior::Delay);
-    let output = Output { api, answers, heartbeat, form, proven: None, knows_undecided, is_broken: false };
+    let output = Output {
+        api,
+        answers,
+        heartbeat,
+        form,
+        proven: None,
+        last_index: None,
+        has_short_paths,
+        knows_undecided,
+        is_broken: false,
+    };
     let chunks = unfold(output, async |mut output| Some((output.next_chunk().await?, output)));
-    breakable(NDJSON, iter([Ok(opening.into())]).chain(chunks))
+    let mut response = breakable(NDJSON, iter([Ok(opening.into())]).chain(chunks));
+    response.headers_mut().insert(READS_BINARY_LINES, HeaderValue::from_static("1"));
+    response
 }
 
 /// Transfers with their lines and seats. Their ids are hashed together.
@@ -160,6 +180,9 @@ struct Output {
     form: ProofQuery,
     /// The block whose proof was sent last.
     proven: Option<Height>,
+    /// The place of the last transfer that was shown in it.
+    last_index: Option<u32>,
+    has_short_paths: bool,
     knows_undecided: bool,
     /// Whether a line has no true answer that this reader knows. A break makes it send that line again.
     is_broken: bool,
@@ -218,10 +241,14 @@ impl Output {
 
     fn write_answer(&mut self, Answer { id, line, outcome, .. }: Answer, chunk: &mut Vec<u8>) {
         let event = match (outcome, id) {
-            (Outcome::Final(Placed { proof, index, path, signature, .. }), Some(id)) => {
+            (Outcome::Final(Placed { proof, index, mut path, signature, .. }), Some(id)) => {
                 let height = proof.header.height;
                 if self.proven.replace(height) != Some(height) {
                     write_line(&StreamEvent::Block { proof }, chunk);
+                    self.last_index = None;
+                }
+                if let Some(last) = self.last_index.replace(index).filter(|_| self.has_short_paths) {
+                    path.truncate(ShortPaths::own_levels(last, index));
                 }
                 return Inclusion { id, height, index, path, signature }.write_line(chunk);
             }

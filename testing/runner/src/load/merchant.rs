@@ -22,8 +22,8 @@ pub(super) struct Merchant {
     pub(super) routes: Routes,
     /// Signed, and not yet due.
     pub(super) upcoming: VecDeque<Scheduled>,
-    /// For each route, the lines to write to its stream.
-    pub(super) outboxes: Vec<Vec<u8>>,
+    /// For each route, the transfers to write to its stream.
+    pub(super) outboxes: Vec<Vec<Transfer>>,
     /// Encoded entries that have yet to go to the record.
     pub(super) journal: Vec<u8>,
     region: u8,
@@ -154,7 +154,7 @@ impl Merchant {
             return self.enter(id, Stage::STRANDED, 0);
         };
         sent.attempts += 1;
-        tidewater_api::write_line(&sent.transfer, &mut self.outboxes[route]);
+        self.outboxes[route].push(sent.transfer);
         let alarm_us = now_us + self.patience_us * u64::from(sent.attempts.min(MAX_PATIENCE_FACTOR));
         let entry =
             Entry::Sent { number: sent.number, at_us: now_us, validator: self.routes.validator(route) };

@@ -61,11 +61,19 @@ pub(super) fn are_included(header: &Header, transfers: &[Transfer], receipts: &[
     let depth = merkle::depth(header.transfers as usize);
     let mut nodes = Transfer::leaves(transfers);
     for level in 0..depth {
-        nodes = merkle::nodes(nodes.len(), |place| {
-            let Inclusion { index, path, .. } = &receipts[place];
-            let (own, sibling) = (nodes[place], path.get(level).copied().unwrap_or(nodes[place]));
-            if (index >> level) & 1 == 0 { [own, sibling] } else { [sibling, own] }
-        });
+        // Neighbours soon climb through the very same pairs, each of which is hashed once.
+        let mut pairs = Vec::with_capacity(nodes.len());
+        let places =
+            Vec::from_iter(nodes.iter().zip(receipts).map(|(&own, Inclusion { index, path, .. })| {
+                let sibling = path.get(level).copied().unwrap_or(own);
+                let pair = if (index >> level) & 1 == 0 { [own, sibling] } else { [sibling, own] };
+                if pairs.last() != Some(&pair) {
+                    pairs.push(pair);
+                }
+                pairs.len() - 1
+            }));
+        let parents = merkle::nodes(pairs.len(), |place| pairs[place]);
+        nodes = places.into_iter().map(|place| parents[place]).collect();
     }
     let fits = |receipt: &Inclusion| receipt.index < header.transfers && receipt.path.len() == depth;
     receipts.iter().zip(nodes).map(|(receipt, root)| fits(receipt) && root == header.root).collect()

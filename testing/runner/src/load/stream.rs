@@ -7,13 +7,15 @@ use std::collections::BTreeMap;
 use std::convert::Infallible;
 use std::mem;
 use std::sync::Arc;
-use std::sync::atomic::Ordering;
+use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::{Duration, Instant};
 
 use anyhow::{Context as _, Result, bail, ensure};
 use bytes::Bytes;
 use parking_lot::Mutex;
-use tidewater_api::{Code, Inclusion, NDJSON, Rejection, StreamEvent};
+use tidewater_api::{
+    Code, Inclusion, NDJSON, READS_BINARY_LINES, Rejection, ShortPaths, StreamEvent, transfer_lines,
+};
 use tidewater_chain::{Header, Height, Transfer, ValidatorId};
 use tidewater_scenario::clock::now_us;
 use tidewater_scenario::profile::Region;
@@ -48,6 +50,8 @@ pub(super) struct Shop {
 
 struct Stream {
     lines: UnboundedSender<InTransit>,
+    /// Whether the node has said that it reads binary lines.
+    is_binary: Arc<AtomicBool>,
     delay: Duration,
     tasks: [AbortHandle; 2],
     failure: Arc<Mutex<Option<String>>>,
@@ -89,8 +93,10 @@ impl Shop {
         }
         merchant.tick(now_us);
         for (route, stream) in &self.streams {
-            let lines = mem::take(&mut merchant.outboxes[*route]);
-            if !lines.is_empty() {
+            let outbox = &mut merchant.outboxes[*route];
+            if !outbox.is_empty() {
+                let lines = transfer_lines(outbox, stream.is_binary.load(Ordering::Relaxed));
+                outbox.clear();
                 // A stream that has just failed is noticed at the next tick, and its transfers are sent again.
                 let _ = stream.lines.send((Instant::now() + stream.delay, lines.into()));
             }
@@ -112,8 +118,9 @@ impl Shop {
         let request = context
             .api
             .post(validator, "/v1/transfers/stream")
-            .header("accept", tidewater_api::WITH_UNDECIDED);
-        let pump = runtimes.network.spawn(pump(request, outgoing, chunks, delay));
+            .header("accept", tidewater_api::WITH_SHORT_PATHS);
+        let is_binary = Arc::<AtomicBool>::default();
+        let pump = runtimes.network.spawn(pump(request, outgoing, chunks, delay, is_binary.clone()));
         let (pump_handle, failure) = (pump.abort_handle(), Arc::<Mutex<_>>::default());
         let (context, merchant, failed) = (context.clone(), self.merchant.clone(), failure.clone());
         let reader = Reader {
@@ -124,13 +131,14 @@ impl Shop {
             proofs: BTreeMap::new(),
             height: 0,
             unchecked: Vec::new(),
+            paths: ShortPaths::default(),
         };
         let reader = runtimes.checking.spawn(async move {
             let ended = async { reader.read(incoming).await.map(|()| pump)?.await? };
             *failed.lock() =
                 Some(ended.await.map_or_else(|error| format!("{error:#}"), |()| "ended".to_owned()));
         });
-        Stream { lines, delay, tasks: [pump_handle, reader.abort_handle()], failure }
+        Stream { lines, is_binary, delay, tasks: [pump_handle, reader.abort_handle()], failure }
     }
 }
 
@@ -147,12 +155,14 @@ async fn pump(
     outgoing: UnboundedReceiver<InTransit>,
     chunks: UnboundedSender<InTransit>,
     delay: Duration,
+    is_binary: Arc<AtomicBool>,
 ) -> Result<()> {
     let body = futures_util::stream::unfold(outgoing, |mut outgoing| async {
         arrival(&mut outgoing).await.map(|lines| (Ok::<_, Infallible>(lines), outgoing))
     });
     let request = request.header("content-type", NDJSON).body(reqwest::Body::wrap_stream(body));
     let mut response = request.send().await?.error_for_status()?;
+    is_binary.store(response.headers().contains_key(READS_BINARY_LINES), Ordering::Relaxed);
     while let Some(chunk) = response.chunk().await? {
         chunks.send((Instant::now() + delay, chunk))?;
     }
@@ -169,6 +179,7 @@ struct Reader {
     height: Height,
     /// Receipts of one block, which wait for the rest of the chunk that they came in.
     unchecked: Vec<Inclusion>,
+    paths: ShortPaths,
 }
 
 struct Proof {
@@ -194,7 +205,8 @@ impl Reader {
         Ok(())
     }
 
-    fn handle(&mut self, event: StreamEvent) -> Result<()> {
+    fn handle(&mut self, mut event: StreamEvent) -> Result<()> {
+        self.paths.restore(&mut event);
         let joins = |first: &Inclusion| matches!(&event, StreamEvent::Final(it) if it.height == first.height);
         if self.unchecked.len() == CHECKED_AT_ONCE || !self.unchecked.first().is_some_and(joins) {
             self.settle()?;
