@@ -150,6 +150,8 @@ A page called *attacked* tells of an attempt to break a design, and is listed af
 - [A leader that is short of processor](busy-leaders.md): threads for its checks, its measured speed, and what a backlog cost the forwarders
 - [Forwarding that does not multiply](late-is-not-lost.md): fewer answers, and late is not lost
 - [What to do with a transfer that can no longer be paid](unpayable.md): why none is kept in case the funds return
+- [Forwarding with short windows, and with many forwarders](short-windows.md): aiming further, passing on, and fuller datagrams
+- [The outbox looks each transfer up once](flat-outbox.md): why it stays on the core thread
 - [Leaders that were buried, and leaders that starved](starved-leaders.md): credit, and who is told "busy"
 
 ### Overload
@@ -170,6 +172,8 @@ A page called *attacked* tells of an attempt to break a design, and is listed af
 ### Floods and fairness
 
 - [Nobody spends another's share](shares.md): fairness under junk transfers
+- [A sender's flood delays only that sender](hot-senders.md): piles, and a `busy` that takes no check
+- [Binary lines and short paths](compact-stream.md): a cheaper stream of transfers
 - [Memory under floods, and in a long stall](floods.md): every queue, measured
 - [Five misses that looked like one](starved-merchants.md): heights spent on nothing, a liar that keeps a client, and why the schedule stays
 - [How submitted transfers reach the machine](api-intake.md): batching on the API's thread

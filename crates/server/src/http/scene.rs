@@ -32,13 +32,20 @@ pub(super) struct Stalled {
     pub(super) progress: Arc<Progress>,
     pub(super) shelf: Mutex<Vec<Certified>>,
     pub(super) admitted: AtomicUsize,
+    /// The sender whose transfers are busy instead.
+    pub(super) hot: Mutex<Option<Address>>,
     /// How many more barriers pass.
     pub(super) barriers: Semaphore,
 }
 
 impl Backend for Stalled {
     fn submit(&self, ticket: u64, batch: Batch) -> bool {
-        let verdicts = vec![Admission::Pending; batch.ids().len()];
+        let verdict =
+            |transfer: &tidewater_chain::Transfer| match *self.hot.lock() == Some(transfer.payment.sender) {
+                true => Admission::Busy { retry_after: std::time::Duration::from_secs(3600) },
+                false => Admission::Pending,
+            };
+        let verdicts = Vec::from_iter(batch.transfers().iter().map(verdict));
         self.admitted.fetch_add(verdicts.len(), Relaxed);
         self.progress
             .notify(Notice::Admitted { ticket, verdicts, unhurried_until: Instant::now(), is_full: false })
@@ -117,6 +124,7 @@ impl Scene {
             progress: progress.clone(),
             shelf: vec![snapshot].into(),
             admitted: 0.into(),
+            hot: None.into(),
             barriers: Semaphore::new(0),
         });
         let verifier = RememberingVerifier::new(chain).into();

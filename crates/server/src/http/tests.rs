@@ -158,3 +158,33 @@ fn announce_first_block(scene: &Scene, time: BlockTime) {
     let proof = Arc::new(FinalityProof { header: *block.header(), descendants: Vec::new(), finality });
     scene.backend.progress.announce(block.into(), proof.into(), |_| None).unwrap();
 }
+
+#[tokio::test(start_paused = true)]
+async fn a_flood_is_told_when_to_come_back_unchecked_but_forgeries_get_no_sender_refused() {
+    let scene = Scene::new().await;
+    let genuine = Vec::from_iter((0..100).map(|reference| scene.test.transfer(0, 1, 1, reference, 9)));
+    let mut forged = genuine.clone();
+    forged.iter_mut().for_each(|it| it.payment.amount += 1);
+    *scene.backend.hot.lock() = Some(genuine[0].payment.sender);
+    let refusals = async |transfers: &[tidewater_chain::Transfer]| {
+        let (before, lines) =
+            (scene.backend.admitted.load(SeqCst), tidewater_api::transfer_lines(transfers, true));
+        let answers =
+            whole(scene.ask(Asker::default(), "/v1/transfers/stream", Some(lines.into())).await).await;
+        let events = serde_json::Deserializer::from_slice(&answers).into_iter::<Value>().map(Result::unwrap);
+        let events = events.filter(|it| it["type"] != "heartbeat");
+        let mut said = Vec::from_iter(events.map(|it| format!("{} {}", it["code"], it["retry_after_ms"])));
+        assert_eq!(said.len(), transfers.len());
+        said.dedup();
+        (said.concat(), scene.backend.admitted.load(SeqCst) - before)
+    };
+    let (bad, busy) = (r#""bad_signature" null"#.to_owned(), r#""busy" 3600000"#.to_owned());
+    assert_eq!(refusals(&forged).await, (bad, 0));
+    assert_eq!(refusals(&genuine).await, (busy.clone(), 100));
+    assert_eq!([refusals(&genuine).await, refusals(&forged).await], [(busy.clone(), 0), (busy, 0)]);
+
+    let other = tidewater_api::transfer_lines(&[scene.test.transfer(1, 0, 1, 0, 9)], false);
+    let _stream = scene.ask(Asker::default(), "/v1/transfers/stream", Some(other.into())).await;
+    sleep(Duration::from_secs(1)).await;
+    assert_eq!(scene.backend.admitted.load(SeqCst), 101);
+}
