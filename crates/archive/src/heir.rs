@@ -1,7 +1,7 @@
 //! Copies the shares that a change of committee has made ours from those who hold them, and deletes those that are ours no more.
 //!
 //! A copy costs the share's size, where remaking it costs the whole volume. Each cell is checked against the volume's root. If too few
-//! come, the epoch's shares are remade as after a lost disk, until a copy succeeds again.
+//! come, or only a former committee vouches for that root, the epoch's shares are remade as after a lost disk, until a copy succeeds again.
 
 use std::collections::{BTreeMap, VecDeque};
 use std::io;
@@ -248,7 +248,7 @@ impl Heir {
                 library.shelf.put(cx, volume, catalogue.updated(cx).0, parts)?;
                 cx.count(Counter::SharesInherited, 1);
                 library.shelf.resume_copying(first..=volume);
-            } else if copy.judge(cx.now, has_failed) {
+            } else if copy.judge(cx.now, has_failed) || (copy.draft.is_none() && library.is_hearsay(volume)) {
                 cx.disk.discard(volume)?;
                 // The same peers hold all the volumes of an epoch, so the other epochs go first now.
                 self.below = first;

@@ -224,7 +224,7 @@ fn scan(
     }
     let mut held = library.remnants(cx, volume);
     held.retain(|it| left.contains(it));
-    if outline.is_some() && library.is_held_whole(cx, volume) {
+    if outline.is_some() && (library.is_hearsay(volume) || library.is_held_whole(cx, volume)) {
         held.extend(left);
     }
     (!held.is_empty() && std::mem::take(may_scan)).then_some(())?;

@@ -164,8 +164,7 @@ impl Roll {
 
     /// The epochs whose committees to go by, the latest first, for as long as none has decided.
     ///
-    /// Hashes tie a catalogue's headers, but not its index or its cells. For those, leavers are heard only when all committees
-    /// that have begun since have answered.
+    /// Leavers are heard only when all committees that have begun since have answered.
     pub(crate) fn believed<'a>(&self, terms: &'a Terms) -> impl Iterator<Item = &'a Epoch> {
         let (me, present, mut is_open) =
             (terms.me, terms.era().present.max(terms.chain.begun().number), true);

@@ -160,9 +160,13 @@ fn a_forged_copy_of_the_shares_is_not_served_and_is_made_again() {
     gives_the_true_blocks(&mut world, STAYER);
 }
 
-/// A known issue. Hashes tie a catalogue's headers, but its index and its cells only by way of all the volume's transfers.
+#[track_caller]
+fn finds_the_third_block(world: &mut World, question: Question) {
+    assert!(matches!(world.ask(4, question), Answer::Block(block, _) if block == *world.block(3)));
+}
+
+/// Hashes tie a catalogue's headers, but its index and its cells only by way of all the volume's transfers.
 #[test]
-#[should_panic(expected = "a paid transfer is absent")]
 fn leavers_that_lie_before_their_release_cannot_hide_a_transfer() {
     let mut world = World::new(&STAKES, &[5; FORGED as usize]);
     world.members.iter_mut().for_each(|it| it.disk.has_false_bodies = true);
@@ -173,6 +177,31 @@ fn leavers_that_lie_before_their_release_cannot_hide_a_transfer() {
     world.run_for(60.0);
     let question = Question::Transfer { id: world.block(3).body().ids()[0], expires: 3, before: FORGED + 1 };
     assert_ne!(world.ask(4, question), Answer::Absent, "a paid transfer is absent");
+    assert!(world.members[NEWCOMERS].iter().all(|it| it.disk.files.range(..2).next().is_none()));
+    assert!(!world.stock(0).is_released());
+
+    world.members[8].disk.has_false_bodies = false;
+    world.members[8].disk.rescued.extend(1..=FORGED);
+    all_newcomers_get_the_true_blocks(&mut world);
+    finds_the_third_block(&mut world, question);
+}
+
+#[test]
+fn a_volume_that_only_leavers_vouch_for_is_searched_block_by_block() {
+    let mut world = World::archived(&STAKES, &[5; FORGED as usize]);
+    world.change([remove(0..4), admit(4..14)].concat());
+    world.test.chain.on_begun(1);
+    for id in 4..14 {
+        // They answer calls, but make no shares.
+        world.members[id].outlook.is_behind = true;
+        world.members[id].disk.space = |_| tidewater_archive::Space::Exhausted;
+        world.start(id);
+    }
+    let question = |id| Question::Transfer { id, expires: 3, before: FORGED + 1 };
+    let paid = question(world.block(3).body().ids()[0]);
+    finds_the_third_block(&mut world, paid);
+    assert_eq!(world.ask(4, question(tidewater_chain::Hash::ZERO)), Answer::Absent);
+    assert!(world.members[4..].iter().all(|it| !it.disk.files.contains_key(&0)));
 }
 
 #[test]
