@@ -73,8 +73,15 @@ impl Population {
     }
 
     fn draw(&self, ranks: Zipf<f64>, rng: &mut impl Rng) -> usize {
-        (rng.sample(ranks) as usize).clamp(1, self.addresses.len()) - 1
+        scatter((rng.sample(ranks) as usize).clamp(1, self.addresses.len()) - 1, self.addresses.len())
     }
+}
+
+/// The number of the account with this rank among `count`. Busy accounts with the lowest numbers would share cache lines and a
+/// snapshot's pages, and take fewer bytes in a slice. The busiest is still number 0.
+fn scatter(rank: usize, count: usize) -> usize {
+    // A prime above any count of accounts, so no two ranks share a number.
+    (rank as u64 * 2_654_435_761 % count as u64) as usize
 }
 
 /// A transfer and its time.
