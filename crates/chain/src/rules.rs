@@ -131,6 +131,11 @@ impl Rules {
         self.protocol >= 3
     }
 
+    /// Whether a snapshot's pages of accounts also end at fixed numbers, so that a new account shifts only a few of them.
+    pub fn anchors_pages(&self) -> bool {
+        self.protocol >= 3
+    }
+
     /// Whether a block is invalid if a transfer from the fee account opens an account beyond `max_accounts`.
     pub fn caps_fee_sweeps(&self) -> bool {
         self.protocol >= 3

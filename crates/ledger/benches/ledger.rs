@@ -3,7 +3,7 @@
 //!
 //! The worst block matters as much as the mean, and the state has to build up, so this is one long run.
 
-use std::collections::HashMap;
+use std::hint::black_box;
 use std::time::{Duration, Instant};
 
 use rand::rngs::SmallRng;
@@ -11,11 +11,12 @@ use rand::{Rng, SeedableRng};
 use rand_distr::Zipf;
 use tidewater_chain::testing::TestChain;
 use tidewater_chain::*;
-use tidewater_ledger::Ledger;
+use tidewater_ledger::{Draft, Ledger};
 
 const BLOCKS_PER_SNAPSHOT: u64 = 100;
 const LEAST_BALANCE: u64 = 1 << 26;
 const SLICE_TRANSFERS: usize = 1500;
+const TRIED_AT_ONCE: usize = 64;
 
 fn address(account: u64) -> Address {
     Address(Hash::of(&[&account.to_le_bytes()]).0)
@@ -60,7 +61,6 @@ fn main() {
     let new = numbers.next().unwrap_or(0) as usize;
     let allocations: Vec<_> =
         (0..count).map(|n| Allocation { address: address(n), balance: 1 << 30 }).collect();
-    let numbers_of: HashMap<_, AccountNumber> = allocations.iter().map(|it| it.address).zip(0..).collect();
     let accounts = Accounts::of(allocations.iter().copied()).unwrap();
     let parameters = Parameters { least_balance: LEAST_BALANCE, ..Parameters::default() };
     let fee = numbers.next().unwrap_or(0);
@@ -74,66 +74,66 @@ fn main() {
     })
     .unwrap();
 
-    let [mut opening, mut singly, mut together, mut finalizing, mut after_snapshot] =
-        [const { Vec::new() }; 5];
-    let [mut numbered, mut live, mut to_addresses] = [const { Vec::new() }; 3];
+    let [mut opening, mut live, mut leading, mut fetched, mut finalizing, mut taking] =
+        [const { Vec::new() }; 6];
     let mut ledger = timed(&mut opening, || Ledger::genesis(&chain, allocations, 1).unwrap());
     let mut random = SmallRng::seed_from_u64(1);
+    // A validator always holds a snapshot.
+    let (mut _snapshot, mut other_work) = (ledger.snapshot(), vec![0u8; 1 << 26]);
     // Each block is executed on a parent that is not yet final, as in a validator.
     let mut parent = block(&chain, &Header::GENESIS, new, &mut random);
     ledger.finalize(&parent).unwrap();
     for height in 2..=blocks {
         let child = block(&chain, parent.header(), new, &mut random);
         let numbering = ledger.numbering(ledger.tip().height.saturating_sub(2)).unwrap();
-        // Other accounts than the child's, so that this does not warm the cache for it.
-        let numbers =
-            Vec::from_iter((0..2 * DEFAULT_BLOCK_LIMIT).map(|_| random.random_range(0..count as u32)));
-        let mut slices = numbers.chunks(2 * SLICE_TRANSFERS);
-        assert!(timed(&mut to_addresses, || slices.all(|numbers| numbering.addresses(numbers).is_some())));
-
         let (mut draft, body) = (ledger.begin(parent.id()).unwrap(), child.body());
-        if height % 3 == 0 {
-            let apply = |(id, transfer): (_, &Transfer)| ledger.apply(&mut draft, id, &transfer.payment);
-            timed(&mut singly, || body.ids().iter().zip(body.transfers()).try_for_each(apply)).unwrap();
-        } else if height % 3 == 1 {
-            // As a leader does, which packs each transfer that it takes.
-            let apply = |(id, Transfer { payment, .. }): (_, &Transfer)| {
-                ledger.apply(&mut draft, id, payment).unwrap();
-                std::hint::black_box([&payment.sender, &payment.receiver].map(|it| numbering.number(it)));
-            };
-            timed(&mut numbered, || body.ids().iter().zip(body.transfers()).for_each(apply));
-        } else {
-            // A live slice comes with its accounts' numbers, and a fetched block does not.
-            let is_live = height % 2 == 0;
-            let accounts = body.transfers().iter().flat_map(|it| [it.payment.sender, it.payment.receiver]);
-            let mut numbers = accounts
-                .filter(|_| is_live)
-                .map(|it| numbers_of.get(&it).copied())
-                .collect::<Vec<_>>()
-                .into_iter();
-            let mut slices = body.ids().chunks(SLICE_TRANSFERS).zip(body.transfers().chunks(SLICE_TRANSFERS));
-            let apply_all = |(ids, transfers)| ledger.apply_all(&mut draft, ids, transfers, &mut numbers);
-            timed(if is_live { &mut live } else { &mut together }, || slices.try_for_each(apply_all))
-                .unwrap();
+        let batches = |size| body.ids().chunks(size).zip(body.transfers().chunks(size));
+        let accounts = |it: &Transfer| [it.payment.sender, it.payment.receiver];
+        let numbers = body.transfers().iter().flat_map(accounts).map(|it| numbering.number(&it));
+        let numbers = Vec::from_iter(numbers.take(if height % 3 == 0 { usize::MAX } else { 0 }));
+        // Signatures and the network leave nothing of the ledger in the nearer caches.
+        black_box(&mut other_work).iter_mut().step_by(64).for_each(|it| *it = it.wrapping_add(1));
+        let reserve = |draft: &mut Draft| draft.reserve(DEFAULT_BLOCK_LIMIT * 5 / 4);
+        match height % 3 {
+            0 => timed(&mut live, || {
+                reserve(&mut draft);
+                for ((ids, transfers), numbers) in
+                    batches(SLICE_TRANSFERS).zip(numbers.chunks(2 * SLICE_TRANSFERS))
+                {
+                    black_box(
+                        numbering.addresses(&Vec::from_iter(numbers.iter().flatten().copied())).unwrap(),
+                    );
+                    assert_eq!(ledger.sift(&mut draft, ids, transfers, numbers.iter().copied()), [0; 0]);
+                }
+            }),
+            1 => timed(&mut leading, || {
+                reserve(&mut draft);
+                for (ids, transfers) in batches(TRIED_AT_ONCE) {
+                    assert_eq!(ledger.sift(&mut draft, ids, transfers, []), [0; 0]);
+                    transfers.iter().flat_map(accounts).for_each(|it| _ = black_box(numbering.number(&it)));
+                }
+            }),
+            _ => timed(&mut fetched, || ledger.apply_all(&mut draft, body.ids(), body.transfers(), []))
+                .unwrap(),
         }
         ledger.insert(draft, &child);
-        if height % BLOCKS_PER_SNAPSHOT == 0 {
-            timed(&mut after_snapshot, || (ledger.snapshot(), ledger.finalize(&parent).unwrap()));
+        black_box(&mut other_work).iter_mut().step_by(64).for_each(|it| *it = it.wrapping_add(1));
+        if height % BLOCKS_PER_SNAPSHOT == 2 {
+            _snapshot = timed(&mut taking, || ledger.snapshot());
             println!("block {height}: {}", memory());
-        } else if height > 2 {
+        }
+        if height > 2 {
             timed(&mut finalizing, || ledger.finalize(&parent).unwrap());
         }
         parent = child;
     }
     println!("genesis: {:.2?}", opening[0]);
     for (name, mut times) in [
-        ("apply", singly),
-        ("apply_all", together),
-        ("apply_all with numbers", live),
-        ("apply + number", numbered),
-        ("addresses of numbers", to_addresses),
-        ("finalize", finalizing),
-        ("snapshot + finalize", after_snapshot),
+        ("live: addresses and execution", live),
+        ("leading: trial and numbers", leading),
+        ("fetched: execution", fetched),
+        ("finalizing", finalizing),
+        ("taking a snapshot", taking),
     ] {
         times.sort();
         if let Some(worst) = times.last() {

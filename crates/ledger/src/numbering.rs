@@ -2,7 +2,8 @@
 
 use tidewater_chain::{AccountNumber, AccountNumbers, Address, Height};
 
-use crate::accounts::{Accounts, BATCH};
+use crate::accounts::Accounts;
+use crate::table::ahead;
 
 /// What [`crate::Ledger::numbering`] gives: the same answers at every validator, whatever its tip.
 #[derive(Clone, Copy)]
@@ -22,12 +23,10 @@ impl AccountNumbers for Numbering<'_> {
 
     fn addresses(&self, numbers: &[AccountNumber]) -> Option<Vec<Address>> {
         let mut addresses = Vec::with_capacity(numbers.len());
-        for batch in numbers.chunks(BATCH) {
-            self.accounts.touch(batch.iter().copied());
-            for &number in batch {
-                let held_money = self.accounts.held_money(self.height, number);
-                addresses.push(held_money.then(|| self.accounts.address(number))?);
-            }
+        for (number, later) in ahead(numbers) {
+            later.iter().for_each(|&it| self.accounts.prefetch(it));
+            let held_money = self.accounts.held_money(self.height, *number);
+            addresses.push(held_money.then(|| self.accounts.address(*number))?);
         }
         Some(addresses)
     }

@@ -31,12 +31,22 @@ pub(crate) struct Turnover {
     blocks: VecDeque<Flips>,
     /// When each number in `blocks` flipped.
     shards: Vec<Map<AccountNumber, Heights>>,
+    /// How many of the flips in `blocks` are of a number at each [`filter_place`]. It spares most searches.
+    may_have: Box<[u32; FILTER]>,
+}
+
+const FILTER: usize = 1 << 12;
+
+/// Neighbours share a place, for new accounts take their numbers in a row.
+fn filter_place(number: AccountNumber) -> usize {
+    (number >> 8) as usize % FILTER
 }
 
 impl Turnover {
     /// Knows of no block yet. The first to be pushed is the one above `tip`.
     pub(crate) fn new(tip: Height, keys: Keys) -> Self {
-        Self { tip, blocks: VecDeque::new(), shards: vec![Map::with_hasher(keys.clone()); SHARDS], keys }
+        let shards = vec![Map::with_hasher(keys.clone()); SHARDS];
+        Self { tip, blocks: VecDeque::new(), shards, keys, may_have: Box::new([0; FILTER]) }
     }
 
     /// The oldest first.
@@ -53,10 +63,13 @@ impl Turnover {
     }
 
     /// Whether the blocks above `height` flipped `number` an odd number of times.
+    #[inline]
     pub(crate) fn differs_since(&self, height: Height, number: AccountNumber) -> bool {
-        let above = (((1u128 << (self.tip - height)) - 1) as Heights).rotate_left(place(height + 1));
-        let flips = self.shards[self.shard_of(number)].get(&number);
-        flips.is_some_and(|flips| (flips & above).count_ones() % 2 == 1)
+        self.may_have[filter_place(number)] > 0 && {
+            let above = (((1u128 << (self.tip - height)) - 1) as Heights).rotate_left(place(height + 1));
+            let flips = self.shards[self.shard_of(number)].get(&number);
+            flips.is_some_and(|flips| (flips & above).count_ones() % 2 == 1)
+        }
     }
 
     /// Forgets the oldest block if the next needs its place. Returns the numbers that no later block flipped.
@@ -64,12 +77,9 @@ impl Turnover {
         let is_full = self.blocks.len() as Height == MAX_NUMBERING_AGE;
         let oldest = if is_full { self.blocks.pop_front() } else { None };
         let height = self.tip + 1;
-        oldest
-            .unwrap_or_default()
-            .iter()
-            .copied()
-            .filter(|&number| self.toggle(height, number) == 0)
-            .collect()
+        let oldest = oldest.unwrap_or_default();
+        oldest.iter().for_each(|&number| self.may_have[filter_place(number)] -= 1);
+        oldest.iter().copied().filter(|&number| self.toggle(height, number) == 0).collect()
     }
 
     /// Adds the next block, for which there must be room.
@@ -77,6 +87,7 @@ impl Turnover {
         self.tip += 1;
         for &number in flips.iter() {
             self.toggle(self.tip, number);
+            self.may_have[filter_place(number)] += 1;
         }
         self.blocks.push_back(flips);
     }

@@ -39,8 +39,8 @@ fn genesis(seed: u64) -> Ledger {
 }
 
 fn contents(snapshot: &Snapshot) -> (Vec<Address>, Vec<u64>, RecentNumbers) {
-    let (opened, balances, recent) = snapshot.clone().read();
-    (opened.collect(), balances, recent)
+    let (opened, balances, recent) = snapshot.read();
+    (opened.collect(), balances.collect(), recent)
 }
 
 /// The whole state after a block, or in the middle of one.

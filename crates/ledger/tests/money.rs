@@ -131,7 +131,9 @@ fn money_is_conserved_and_nothing_overflows_across_changes_of_the_rules() {
                     ledger.finalize(&block).and_then(|()| follower.finalize(&block)).unwrap();
                 }
                 let (opened, balances, recent) = follower.snapshot().read();
-                follower = open().restore(parent, &Vec::from_iter(opened), &balances, &recent).unwrap();
+                follower = open()
+                    .restore(parent, &Vec::from_iter(opened), &Vec::from_iter(balances), &recent)
+                    .unwrap();
                 for it in [&ledger, &follower] {
                     assert_eq!(
                         (it.supply().into(), it.account_count()),

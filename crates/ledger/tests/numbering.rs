@@ -91,13 +91,13 @@ fn genesis(test: &TestChain, seed: u64) -> Ledger {
 /// The snapshot as a checkpoint would give it back.
 fn contents(snapshot: Snapshot) -> (Vec<Address>, Vec<u64>, RecentNumbers) {
     let (opened, balances, recent) = snapshot.read();
-    (opened.collect(), balances, borsh::from_slice(&borsh::to_vec(&recent).unwrap()).unwrap())
+    (opened.collect(), balances.collect(), borsh::from_slice(&borsh::to_vec(&recent).unwrap()).unwrap())
 }
 
 /// Starts from the snapshot with new hash keys, and replays the blocks since.
 fn restart(test: &TestChain, snapshot: Snapshot, blocks: &[Block], seed: u64) -> Ledger {
     let (tip, (opened, balances, recent)) = (*snapshot.tip(), contents(snapshot));
-    let mut ledger = genesis(test, seed).restore(tip, &opened, &balances, &recent).unwrap();
+    let mut ledger = genesis(test, seed).restore(tip, &opened, &Vec::from_iter(balances), &recent).unwrap();
     blocks[tip.height as usize..].iter().for_each(|block| ledger.finalize(block).unwrap());
     ledger
 }

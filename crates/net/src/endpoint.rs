@@ -8,6 +8,7 @@ use bytes::Bytes;
 use parking_lot::{Mutex, MutexGuard, RwLock};
 use rand::distr::{Distribution, weighted::WeightedIndex};
 use tidewater_chain::Stake;
+use tidewater_chain::prefetch;
 
 use crate::{
     Cause, Config, DropReason, MAX_MESSAGE_BYTES, Peer, Trouble, Versions,
@@ -17,7 +18,6 @@ use crate::{
     link::{Link, Received, Step},
     mirror::Mirror,
     packet::{Kind, OVERHEAD_BYTES, parse_prefix},
-    prefetch::prefetch,
     session::Way,
     timers::Budget,
     trouble::Refusal,

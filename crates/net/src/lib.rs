@@ -20,7 +20,6 @@ mod mtu;
 mod neighbours;
 mod network;
 mod packet;
-mod prefetch;
 mod queue;
 mod replay;
 mod route;

@@ -2,12 +2,12 @@
 
 use ring::aead::{AES_256_GCM, Aad, LessSafeKey, NONCE_LEN, Nonce, UnboundKey};
 use snow::HandshakeState;
+use tidewater_chain::prefetch;
 
 use crate::{
     DropReason,
     halves::Halves,
     packet::{HEADER_BYTES, Kind, OVERHEAD_BYTES, PREFIX_BYTES},
-    prefetch::prefetch,
     replay::ReplayWindow,
 };
 

@@ -1,77 +1,82 @@
 //! Puts a state's accounts in the order of their addresses.
 
 use fixedbitset::FixedBitSet;
-use tidewater_chain::{AccountNumber, Address};
-use tidewater_ledger::{Difference, Frozen};
-
-/// A merge reads one address in so many, and the others only if a newcomer falls among them.
-const MERGE_STEP: usize = 128;
+use tidewater_chain::{AccountNumber, Address, Listing};
+use tidewater_ledger::{Difference, Snapshot};
 
 /// A sort needs thrice the room of its result, so it takes the addresses in so many ranges, one after another.
 const RANGES: usize = 8;
 
-pub(crate) fn by_address(state: &Frozen, numbers: impl Iterator<Item = AccountNumber>) -> Vec<AccountNumber> {
-    let mut ranges = vec![FixedBitSet::with_capacity(state.balances.len()); RANGES];
-    for (prefix, number) in prefixes(state, numbers) {
-        ranges[prefix as usize >> (u32::BITS - RANGES.ilog2())].insert(number as usize);
+/// Of all its accounts.
+pub(crate) fn by_address(state: &Snapshot) -> Vec<AccountNumber> {
+    sorted(state, state.in_use(0..state.numbers()))
+}
+
+fn sorted(state: &Snapshot, accounts: impl Iterator<Item = Listing>) -> Vec<AccountNumber> {
+    let mut ranges = vec![FixedBitSet::with_capacity(state.numbers() as usize); RANGES];
+    for it in accounts {
+        ranges[prefix(&it.address) as usize >> (u32::BITS - RANGES.ilog2())].insert(it.number as usize);
     }
     let mut order = Vec::with_capacity(ranges.iter().map(|range| range.count_ones(..)).sum());
     ranges.iter().for_each(|range| append_sorted(state, range, &mut order));
     order
 }
 
-/// Each number, after the first four bytes of its address.
-fn prefixes(
-    state: &Frozen,
-    mut numbers: impl Iterator<Item = AccountNumber>,
-) -> impl Iterator<Item = (u32, AccountNumber)> {
-    let batches = std::iter::repeat_with(move || Vec::from_iter(numbers.by_ref().take(1 << 10)));
-    let prefix = |address: Address| u32::from_be_bytes(address.0.as_chunks().0[0]);
-    batches
-        .take_while(|batch| !batch.is_empty())
-        .flat_map(move |batch| state.addresses(&batch).into_iter().map(prefix).zip(batch))
+fn prefix(address: &Address) -> u32 {
+    u32::from_be_bytes(address.0.as_chunks().0[0])
+}
+
+pub(crate) fn address(state: &Snapshot, number: AccountNumber) -> Address {
+    state.listings(&[number])[0].address
 }
 
 /// Sorts by each address's prefix, which fits one word with its number, and then settles the ties. Senders choose their
 /// receivers, so all may tie: that costs about half as much again, and no more.
-fn append_sorted(state: &Frozen, range: &FixedBitSet, order: &mut Vec<AccountNumber>) {
+fn append_sorted(state: &Snapshot, range: &FixedBitSet, order: &mut Vec<AccountNumber>) {
     let mut keys = Vec::with_capacity(range.count_ones(..));
-    prefixes(state, range.ones().map(|number| number as AccountNumber))
-        .for_each(|(prefix, number)| keys.push(u64::from(prefix) << 32 | u64::from(number)));
+    state
+        .each(range.ones().map(|number| number as AccountNumber))
+        .for_each(|it| keys.push(u64::from(prefix(&it.address)) << 32 | u64::from(it.number)));
     keys.sort_unstable();
     for tie in keys.chunk_by(|one, other| one >> 32 == other >> 32) {
         let first = order.len();
         order.extend(tie.iter().map(|&key| key as AccountNumber));
         if tie.len() > 1 {
-            order[first..].sort_by_cached_key(|&number| state.address(number));
+            order[first..].sort_by_cached_key(|&number| address(state, number));
         }
     }
 }
 
 /// The same for all its accounts, from the order of an `earlier` state. Only the newcomers are sorted.
 pub(crate) fn updated(
-    state: &Frozen,
+    state: &Snapshot,
     earlier: &[AccountNumber],
     difference: &Difference,
 ) -> Vec<AccountNumber> {
-    let sorted = by_address(state, difference.newcomers.iter().copied());
-    let with_addresses = |numbers| state.addresses(numbers).into_iter().zip(numbers);
-    let mut newcomers = sorted.chunks(MERGE_STEP).flat_map(with_addresses).peekable();
-    let (mut order, mut stayed) = (Vec::with_capacity(earlier.len() + sorted.len()), Vec::new());
-    for numbers in earlier.chunks(MERGE_STEP) {
-        stayed.clear();
-        stayed.extend(numbers.iter().filter(|&&number| difference.has_stayed(number)));
-        if newcomers.peek().zip(stayed.last()).is_none_or(|((next, _), &last)| *next > state.address(last)) {
-            order.extend_from_slice(&stayed);
-            continue;
-        }
-        for (address, &number) in state.addresses(&stayed).into_iter().zip(&stayed) {
-            while let Some((_, &newcomer)) = newcomers.next_if(|(next, _)| *next < address) {
-                order.push(newcomer);
-            }
-            order.push(number);
-        }
+    let sorted = sorted(state, state.each(difference.newcomers.iter().copied()));
+    let mut order = Vec::with_capacity(earlier.len() + sorted.len());
+    order.extend(earlier.iter().filter(|&&number| difference.has_stayed(number)));
+    // From the back, so that each number moves once, and into room that is free by then.
+    let mut end = order.len();
+    order.resize(end + sorted.len(), 0);
+    let step = (end / sorted.len().max(1)).max(1);
+    for (newcomer, below) in state.each(sorted.iter().rev().copied()).zip((0..sorted.len()).rev()) {
+        let place = place_among(&order[..end], step, |number| address(state, number) < newcomer.address);
+        order.copy_within(place..end, place + below + 1);
+        (order[place + below], end) = (newcomer.number, place);
     }
-    order.extend(newcomers.map(|(_, &number)| number));
     order
+}
+
+/// How many of the `numbers` are below. That is likely to be all but about one `step` of them, so the search begins there.
+fn place_among(
+    numbers: &[AccountNumber],
+    mut step: usize,
+    is_below: impl Fn(AccountNumber) -> bool,
+) -> usize {
+    let (mut start, mut end) = (numbers.len().saturating_sub(step), numbers.len());
+    while start > 0 && !is_below(numbers[start]) {
+        (start, end, step) = (start.saturating_sub(2 * step), start, 2 * step);
+    }
+    start + numbers[start..end].partition_point(|&number| is_below(number))
 }

@@ -33,8 +33,8 @@ impl Certified {
     ) -> Option<(Ledger, SnapshotCertificate)> {
         let certificate = SnapshotCertificate::deserialize_reader(&mut file).ok()?;
         (certificate.height() <= tip && certificate.verify_signed(verifier).is_ok()).then_some(())?;
-        let pages = (0..certificate.manifest.pages).map(|_| Vec::deserialize_reader(&mut file).ok());
-        let ledger = restore(verifier.chain(), &certificate.manifest, pages.collect::<Option<_>>()?, seed);
+        let pages = (0..certificate.manifest.pages).map_while(|_| Vec::deserialize_reader(&mut file).ok());
+        let ledger = restore(verifier.chain(), &certificate.manifest, pages, seed);
         Some((ledger.ok()?, certificate))
     }
 }

@@ -41,10 +41,15 @@ pub enum Done {
 impl Work {
     /// Does it.
     pub fn run(self, verifier: &dyn Verifier) -> Done {
+        self.run_paced(verifier, &mut || {})
+    }
+
+    /// The same. While it makes an image, which all validators do at once, it often calls `rest`.
+    pub fn run_paced(self, verifier: &dyn Verifier, rest: &mut dyn FnMut()) -> Done {
         match self {
             Self::Hash(snapshot, earlier, retired) => {
                 drop(retired);
-                Done::Hashed(Arc::new(Image::after(earlier.as_deref(), *snapshot).on(verifier.chain())))
+                Done::Hashed(Arc::new(Image::paced(earlier.as_deref(), *snapshot, rest).on(verifier.chain())))
             }
             Self::Certify(attestations) => {
                 attestations.certify(verifier).map_or_else(Done::Forged, |it| Done::Certified(Box::new(it)))

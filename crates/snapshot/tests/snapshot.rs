@@ -8,12 +8,14 @@ use rand::{Rng, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 use tidewater_chain::testing::{ACCOUNTS, TestChain};
 use tidewater_chain::{
-    AccountNumbers, Address, Batch, Block, Body, Hash, Height, MAX_MESSAGE_BYTES, Payment, Reference,
-    Signature, Signer, Transfer, ValidatorId,
+    AccountNumbers, Address, Batch, Block, Body, Chain, Change, Genesis, Hash, Height, MAX_MESSAGE_BYTES,
+    Page, Parameter, Payment, Reference, Signature, Signer, Transfer, ValidatorId,
 };
 use tidewater_ledger::Ledger;
 use tidewater_rotor::Time;
-use tidewater_snapshot::{Attestation, Bundle, Certified, Download, Image, Lie, Message, Tally, restore};
+use tidewater_snapshot::{
+    Attestation, Bundle, Certified, Download, Image, Lie, Message, Tally, Work, restore,
+};
 
 static TEST: LazyLock<TestChain> = LazyLock::new(|| TestChain::new(&[1; 5]));
 
@@ -22,6 +24,7 @@ const TIMEOUT: Duration = Duration::from_millis(660);
 
 /// Opens and empties accounts, many of whose addresses begin alike.
 struct World {
+    chain: Arc<Chain>,
     ledger: Ledger,
     known: Vec<Address>,
     rng: ChaCha8Rng,
@@ -29,13 +32,17 @@ struct World {
 
 impl World {
     fn new(seed: u64) -> Self {
-        let ledger = Ledger::genesis(&TEST.chain, TEST.allocations.clone(), seed).unwrap();
+        Self::on(TEST.chain.clone(), seed)
+    }
+
+    fn on(chain: Arc<Chain>, seed: u64) -> Self {
+        let ledger = Ledger::genesis(&chain, TEST.allocations.clone(), seed).unwrap();
         let known = TEST.allocations.iter().map(|it| it.address).collect();
-        Self { ledger, known, rng: ChaCha8Rng::seed_from_u64(1) }
+        Self { chain, ledger, known, rng: ChaCha8Rng::seed_from_u64(1) }
     }
 
     fn step(&mut self, tries: usize) -> Block {
-        let (Self { ledger, known, rng }, chain) = (self, TEST.chain.id());
+        let (chain, Self { ledger, known, rng, .. }) = (self.chain.id(), self);
         let (tip, mut transfers) = (*ledger.tip(), Vec::new());
         let mut draft = ledger.begin(tip.id(&chain)).unwrap();
         for _ in 0..tries {
@@ -109,7 +116,31 @@ fn a_restored_ledger_goes_on_just_as_the_one_that_it_came_from() {
 
 #[test]
 fn an_image_that_is_made_after_any_other_equals_one_that_is_made_afresh() {
-    let (mut world, stranger) = (World::new(1), World::new(2).image_after(20, 40));
+    images_made_after_others_equal_fresh_ones(World::new(1));
+}
+
+#[test]
+fn so_does_an_image_with_anchored_pages() {
+    images_made_after_others_equal_fresh_ones(World::on(of_protocol(3), 1));
+}
+
+#[test]
+fn so_does_an_image_across_the_change_to_anchored_pages() {
+    let mut genesis = of_protocol(2).genesis().clone();
+    genesis.parameters.replay_window = 64;
+    let test = TestChain { chain: Chain::reopen(genesis).unwrap().into(), allocations: Vec::new() };
+    test.change(vec![Change::Set(Parameter::Protocol(3))]);
+    let schedule = test.chain.money_schedule();
+    assert!(!schedule.rules_at(100).anchors_pages() && schedule.rules_at(500).anchors_pages());
+    images_made_after_others_equal_fresh_ones(World::on(test.chain, 1));
+}
+
+fn of_protocol(protocol: u16) -> Arc<Chain> {
+    Chain::reopen(Genesis { protocol, ..TEST.chain.genesis().clone() }).unwrap().into()
+}
+
+fn images_made_after_others_equal_fresh_ones(mut world: World) {
+    let stranger = World::new(2).image_after(20, 40);
     // Busy stretches give old numbers to new accounts, and quiet ones leave most pages as they were.
     let stretches =
         [(30, 40), (70, 0), (1, 0), (1, 1), (1, 1), (1, 2), (5, 40), (80, 40), (1, 1), (66, 0), (2, 3)];
@@ -126,6 +157,97 @@ fn an_image_that_is_made_after_any_other_equals_one_that_is_made_afresh() {
             assert!(pages(&image) == pages(afresh), "{image:?} after {other:?}");
         }
     }
+}
+
+/// The roots are those from before pages had anchors.
+#[test]
+fn the_snapshots_of_earlier_protocols_keep_their_roots() {
+    let roots =
+        [1, 2].map(|it| World::on(of_protocol(it), 1).image_after(150, 40).manifest().root.to_string());
+    assert_eq!(
+        roots,
+        [
+            "56c99be811367e83bef0c23f95553e18b44a6be07046744d5cef74a36896ce69",
+            "5488201889fe44e017eb9cb395f7303a714eebd3c13f97441a01c8c2c17355ab"
+        ]
+    );
+}
+
+#[test]
+fn anchored_pages_end_where_the_format_says_and_restore_and_prove_as_others_do() {
+    let test = TestChain { chain: of_protocol(3), allocations: Vec::new() };
+    let mut world = World::on(test.chain.clone(), 1);
+    let image = Arc::new(world.image_after(100, 40));
+    let (mut anchored, manifest) = (0, image.manifest());
+    for page in image.pages(0) {
+        let Page::Accounts(page) = page else { continue };
+        let anchor = page.accounts.iter().position(|it| it.number % 120 == 119);
+        assert!(anchor.is_none_or(|place| place + 1 == page.accounts.len()) && page.accounts.len() <= 30);
+        assert!(anchor.is_some() || page.accounts.len() == 30 || page.next.is_none());
+        anchored += usize::from(anchor.is_some());
+    }
+    assert!(anchored > 5);
+    let restored = restore(&test.chain, &manifest, pages(&image), 2).unwrap();
+    assert_eq!(Image::new(restored.snapshot()).manifest(), manifest);
+
+    let (mut tally, digest) = (Tally::default(), manifest.digest(&test.chain.id()));
+    for signer in 0..3 {
+        let signature = test.signer(signer).attest(manifest.header.slot, &digest);
+        tally.add(signer, Attestation { height: image.height(), digest, signature });
+    }
+    let certificate = tally.poll(&test.chain, manifest).unwrap().certify(&*test.chain).unwrap();
+    let certified = Certified { image, certificate };
+    for address in world.known.iter().step_by(7).chain(&[Address([0; 32]), Address([255; 32])]) {
+        assert_eq!(certified.prove(address).verify(address, &*test.chain), Ok(world.ledger.balance(address)));
+    }
+}
+
+/// The hashing rests once for every sixteen pages.
+#[test]
+fn a_new_account_has_only_a_few_anchored_pages_hashed_again() {
+    let steps = |protocol| {
+        let mut world = World::on(of_protocol(protocol), 1);
+        world.image_after(20, 1000);
+        let (earlier, count) = (world.image_after(110, 0), world.ledger.account_count());
+        while world.ledger.account_count() <= count {
+            world.step(1);
+        }
+        let (work, mut steps) = (Work::Hash(world.ledger.snapshot().into(), Some(earlier.into()), vec![]), 0);
+        work.run_paced(&*world.chain, &mut || steps += 1);
+        steps
+    };
+    assert!(steps(2) > 5 && steps(3) <= 2, "{} and {}", steps(2), steps(3));
+}
+
+/// Room for so many numbers would be 200 GB.
+#[test]
+fn a_damaged_number_is_refused_before_room_is_made_for_it() {
+    let image = World::new(1).image_after(3, 40);
+    let mut pages = Vec::from_iter(image.pages(0));
+    let Page::Accounts(first) = &mut pages[0] else { panic!("accounts come first") };
+    first.accounts[0].number = u32::MAX - 1;
+    assert!(restore(&TEST.chain, &image.manifest(), pages.iter().map(Page::encode), 2).is_err());
+}
+
+#[test]
+fn a_ledger_whose_numbers_are_mostly_free_is_restored() {
+    let (mut world, rich) = (World::new(1), TEST.allocations[0].address);
+    let many = Vec::from_iter((0..3000u32).map(|it| Address(Hash::of(&[&it.to_le_bytes()]).0)));
+    let opening = Vec::from_iter(many.iter().map(|&it| (rich, it)));
+    for pairs in [opening, many.iter().skip(20).map(|&it| (it, rich)).collect()] {
+        let tip = *world.ledger.tip();
+        let transfers = pairs.into_iter().map(|(sender, receiver)| Transfer {
+            payment: Payment { sender, receiver, amount: 1, reference: Reference([0; 16]), expires: 9 },
+            signature: Signature([0; 64]),
+        });
+        let body = Body::from(&Batch::new(&TEST.chain.id(), transfers.collect()));
+        world.ledger.finalize(&Block::seal(&TEST.chain.id(), tip.slot + 1, &tip, 1, body)).unwrap();
+    }
+    let image = world.image_after(70, 0);
+    assert!(image.manifest().pages < 10);
+    let mut restored = restore(&TEST.chain, &image.manifest(), pages(&image), 2).unwrap();
+    restored.finalize(&world.step(40)).unwrap();
+    assert_eq!(Image::new(restored.snapshot()).manifest(), Image::new(world.ledger.snapshot()).manifest());
 }
 
 #[test]

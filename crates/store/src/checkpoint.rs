@@ -156,11 +156,12 @@ impl Checkpoints {
         };
         put(&encode(&(tip, end, live, recent, spent.len() as u32)))?;
         spent.iter().try_for_each(|block| put(&encode(block)))?;
-        put(&encode(&(opened.len() as u32)))?;
+        put(&encode(&(snapshot.read().0.count() as u32)))?;
         opened.into_iter().try_for_each(|address| put(&address.0))?;
-        put(&encode(&(balances.len() as u32)))?;
-        for chunk in balances.chunks(1 << 12) {
-            put(chunk.iter().map(|balance| balance.to_le_bytes()).collect::<Vec<_>>().as_flattened())?;
+        put(&encode(&snapshot.numbers()))?;
+        let mut balances = balances.map(u64::to_le_bytes).peekable();
+        while balances.peek().is_some() {
+            put(Vec::from_iter(balances.by_ref().take(1 << 12)).as_flattened())?;
         }
         put(&encode(history))?;
         file.append(&hasher.digest().to_le_bytes())?;

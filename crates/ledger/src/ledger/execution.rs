@@ -1,28 +1,36 @@
 //! Adding transfers to a draft.
 //!
-//! The cost is in cache misses. So all that lies below the draft is read for a whole [`BATCH`] first, a table at a time,
-//! in loops so short that the misses overlap. Only then are the rules applied, one transfer after another.
+//! The cost is in cache misses. So each transfer passes three stages, [`AHEAD`] transfers apart. The first asks for its accounts'
+//! places in the index, the second for all else that it will read, and only the third applies the rules. The first two
+//! change nothing but the speed.
 
-use tidewater_chain::{AccountNumber, Address, MAX_NUMBERING_AGE, Payment, Transfer, TransferId};
+use std::ops::ControlFlow;
+use std::sync::Arc;
+
+use tidewater_chain::{AccountNumber, Address, MAX_NUMBERING_AGE, Payment, Transfer, TransferId, prefetch};
 
 use super::{Ledger, accounts_of};
-use crate::accounts::BATCH;
-use crate::draft::{Changes, Party, Spending};
-use crate::replay::fingerprint;
+use crate::draft::{Changes, Party};
+use crate::replay::{fingerprint, hash_of};
 use crate::{Draft, Rejection};
 
-/// What is known of a transfer's id before its turn comes.
-struct Ticket {
-    spending: Spending,
-    hash: u64,
-    /// Whether a block below the draft holds it.
-    is_spent: bool,
+const AHEAD: usize = 6;
+
+/// What is known of a transfer before its turn comes.
+#[derive(Clone, Copy, Default)]
+struct Lead {
+    /// At the numbers of its sender and its receiver.
+    guesses: [Option<AccountNumber>; 2],
+    /// Those of the guesses. Until there is a guess, that of the address.
+    hashes: [u64; 2],
+    id_hash: u64,
 }
 
 impl Ledger {
     /// Adds a transfer to `draft`, or leaves it as it was. The signature is the caller's business.
     pub fn apply(&self, draft: &mut Draft, id: &TransferId, payment: &Payment) -> Result<(), Rejection> {
-        self.outcomes(draft, &[*id], vec![payment], std::iter::empty()).collect()
+        let transfer = Transfer { payment: *payment, signature: tidewater_chain::Signature([0; 64]) };
+        self.apply_all(draft, &[*id], &[transfer], [])
     }
 
     /// Applies `transfers` in order, and stops at the first that is rejected. On a large ledger this is much
@@ -37,10 +45,8 @@ impl Ledger {
         transfers: &[Transfer],
         guesses: impl IntoIterator<Item = Option<AccountNumber>>,
     ) -> Result<(), Rejection> {
-        draft.reserve(transfers.len());
-        let mut guesses = guesses.into_iter();
-        batches(ids, transfers)
-            .try_for_each(|(ids, payments)| self.outcomes(draft, ids, payments, &mut guesses).collect())
+        let stop = |_, rejection| ControlFlow::Break(rejection);
+        self.run(draft, ids, transfers, guesses.into_iter(), stop).break_value().map_or(Ok(()), Err)
     }
 
     /// As [`Self::apply_all`], but goes on past those that are rejected, and returns their places.
@@ -51,31 +57,94 @@ impl Ledger {
         transfers: &[Transfer],
         guesses: impl IntoIterator<Item = Option<AccountNumber>>,
     ) -> Vec<usize> {
-        draft.reserve(transfers.len());
-        let (mut guesses, mut failed) = (guesses.into_iter(), Vec::new());
-        for (first, (ids, payments)) in (0..).step_by(BATCH).zip(batches(ids, transfers)) {
-            let outcomes = (first..).zip(self.outcomes(draft, ids, payments, &mut guesses));
-            failed.extend(outcomes.filter_map(|(place, outcome)| outcome.is_err().then_some(place)));
-        }
+        let mut failed = Vec::new();
+        let _ = self.run(draft, ids, transfers, guesses.into_iter(), |place, _| {
+            failed.push(place);
+            ControlFlow::Continue(())
+        });
         failed
     }
 
-    /// Applies each payment of one batch as its outcome is asked for.
-    fn outcomes(
+    fn run(
         &self,
         draft: &mut Draft,
         ids: &[TransferId],
-        payments: Vec<&Payment>,
-        guesses: impl Iterator<Item = Option<AccountNumber>>,
-    ) -> impl Iterator<Item = Result<(), Rejection>> {
-        let is_live = self.contains(draft.parent());
-        let addresses = Vec::from_iter(payments.iter().flat_map(|payment| accounts_of(payment)));
-        let (parties, tickets) =
-            (self.parties(draft, addresses, guesses), self.tickets(draft, ids, &payments));
-        payments.into_iter().enumerate().map(move |(place, payment)| match is_live {
-            true => self.pay(draft, &tickets[place], payment, &parties.as_chunks().0[place]),
-            false => Err(Rejection::Stale),
-        })
+        transfers: &[Transfer],
+        mut guesses: impl Iterator<Item = Option<AccountNumber>>,
+        mut on_rejected: impl FnMut(usize, Rejection) -> ControlFlow<Rejection>,
+    ) -> ControlFlow<Rejection> {
+        assert_eq!(ids.len(), transfers.len(), "each transfer comes with its id");
+        if !self.contains(draft.parent()) {
+            return (0..ids.len()).try_for_each(|place| on_rejected(place, Rejection::Stale));
+        }
+        draft.reserve(ids.len());
+        let is_strict = draft.is_strict;
+        let (own, below) = draft.layers(self.tip.height);
+        let mut leads = [Lead::default(); (2 * AHEAD + 1).next_power_of_two()];
+        let (ring, at) =
+            (leads.len(), |step: usize, lag: usize| step.checked_sub(lag).filter(|&it| it < ids.len()));
+        for step in 0..ids.len() + 2 * AHEAD {
+            transfers.get(step + AHEAD).inspect(|it| prefetch(&it.payment));
+            if let Some(place) = at(step, 0) {
+                let guesses = [guesses.next().flatten(), guesses.next().flatten()];
+                leads[place % ring] = self.first_stage(&transfers[place].payment, guesses);
+            }
+            if let Some(place) = at(step, AHEAD) {
+                self.second_stage(
+                    own,
+                    below,
+                    &mut leads[place % ring],
+                    &ids[place],
+                    &transfers[place].payment,
+                );
+            }
+            if let Some(place) = at(step, 2 * AHEAD)
+                && let Err(rejection) = self.pay(
+                    (own, below),
+                    is_strict,
+                    &leads[place % ring],
+                    &ids[place],
+                    &transfers[place].payment,
+                )
+            {
+                on_rejected(place, rejection)?;
+            }
+        }
+        ControlFlow::Continue(())
+    }
+
+    #[inline]
+    fn first_stage(&self, payment: &Payment, guesses: [Option<AccountNumber>; 2]) -> Lead {
+        let mut lead = Lead { guesses, ..Lead::default() };
+        for (side, address) in accounts_of(payment).into_iter().enumerate() {
+            if guesses[side].is_none() {
+                lead.hashes[side] = self.accounts.hash(address);
+                self.accounts.prefetch_guess(lead.hashes[side]);
+            }
+        }
+        lead
+    }
+
+    #[inline]
+    fn second_stage(
+        &self,
+        own: &Changes,
+        below: &[Arc<Changes>],
+        lead: &mut Lead,
+        id: &TransferId,
+        payment: &Payment,
+    ) {
+        for (guess, hash) in lead.guesses.iter_mut().zip(&mut lead.hashes) {
+            *guess = guess.or_else(|| self.accounts.guess(*hash));
+            if let Some(number) = *guess {
+                self.accounts.prefetch(number);
+                *hash = self.keys.hash_one(number);
+            }
+        }
+        lead.id_hash = hash_of(&self.keys, fingerprint(id));
+        self.replay.prefetch(lead.id_hash, payment.expires);
+        own.prefetch(lead.id_hash, lead.hashes);
+        below.iter().for_each(|layer| layer.prefetch(lead.id_hash, lead.hashes));
     }
 
     /// Ends a block: its fees go to the fee account.
@@ -84,59 +153,48 @@ impl Ledger {
         if let (fees @ 1.., Some(account)) = (draft.changes.totals.fees, draft.changes.money.fee_account)
             && self.contains(draft.parent())
         {
-            let party = self.parties(&draft, vec![&account], std::iter::empty())[0];
-            let balance = draft.changes.balance(&party).unwrap_or(party.opening);
-            draft.changes.set_balance(&party, balance + fees);
-            draft.changes.totals.accounts += u64::from(balance == 0);
-            draft.changes.totals.fees = 0;
+            let (own, below) = draft.layers(self.tip.height);
+            let party = self.party(own, below, &account, None, 0);
+            own.set_balance(&party, party.balance + fees);
+            own.totals.accounts += u64::from(party.balance == 0);
+            own.totals.fees = 0;
         }
         draft.changes
     }
 
-    /// These accounts, with what they hold before the draft.
-    fn parties<'a>(
+    /// An account, with what it holds in the draft. `hash` is that of the `guess` at its number.
+    #[inline(always)]
+    fn party<'a>(
         &self,
-        draft: &Draft,
-        addresses: Vec<&'a Address>,
-        guesses: impl Iterator<Item = Option<AccountNumber>>,
-    ) -> Vec<Party<'a>> {
-        let guesses = self.accounts.warm(addresses.iter().copied(), guesses);
+        own: &Changes,
+        below: &[Arc<Changes>],
+        address: &'a Address,
+        guess: Option<AccountNumber>,
+        hash: u64,
+    ) -> Party<'a> {
+        let (number, hash, balance) = match guess.and_then(|guess| self.accounts.confirm(address, guess)) {
+            Some(balance) => (guess, hash, balance),
+            None => {
+                let number = self.accounts.find(address);
+                (number, self.keys.hash_one(number.unwrap_or(0)), self.accounts.balance(number))
+            }
+        };
         // An account that holds money at one height keeps its number for `MAX_NUMBERING_AGE` more.
-        let is_near = draft.height() <= self.tip.height + MAX_NUMBERING_AGE;
-        let mut parties = Vec::from_iter(addresses.into_iter().zip(guesses).map(|(address, guess)| {
-            let number = self.accounts.locate(address, guess);
-            let (hash, opening) = (self.keys.hash_one(number.unwrap_or(0)), self.accounts.balance(number));
-            Party { address, number, hash, lasts: is_near && opening > 0, opening }
-        }));
-        for layer in draft.below(self.tip.height).iter().rev() {
-            parties.iter().for_each(|party| layer.touch(party));
-            parties
-                .iter_mut()
-                .for_each(|party| party.opening = layer.balance(party).unwrap_or(party.opening));
-        }
-        parties.iter().for_each(|party| draft.changes.touch(party));
-        parties
-    }
-
-    fn tickets(&self, draft: &Draft, ids: &[TransferId], payments: &[&Payment]) -> Vec<Ticket> {
-        let mut tickets = Vec::from_iter(ids.iter().zip(payments).map(|(id, payment)| {
-            let spending = Spending(fingerprint(id), payment.expires);
-            Ticket { spending, hash: self.keys.hash_one(spending), is_spent: false }
-        }));
-        tickets.iter_mut().for_each(|it| it.is_spent = self.replay.contains(it.spending.0, it.spending.1));
-        for layer in draft.below(self.tip.height) {
-            tickets.iter_mut().for_each(|it| it.is_spent |= layer.has_spent(it.hash, it.spending));
-        }
-        tickets
+        let lasts = balance > 0 && own.height <= self.tip.height + MAX_NUMBERING_AGE;
+        let party = Party { address, number, hash, lasts, balance };
+        let latest = own.balance(&party).or_else(|| below.iter().find_map(|layer| layer.balance(&party)));
+        Party { balance: latest.unwrap_or(balance), ..party }
     }
 
     /// The rules of a transfer.
+    #[inline]
     fn pay(
         &self,
-        draft: &mut Draft,
-        &Ticket { spending, hash, is_spent }: &Ticket,
+        (own, below): (&mut Changes, &[Arc<Changes>]),
+        is_strict: bool,
+        &Lead { guesses, hashes, id_hash }: &Lead,
+        id: &TransferId,
         payment: &Payment,
-        [sender, receiver]: &[Party; 2],
     ) -> Result<(), Rejection> {
         if payment.amount == 0 {
             return Err(Rejection::ZeroAmount);
@@ -144,33 +202,29 @@ impl Ledger {
         if payment.receiver.has_small_order() {
             return Err(Rejection::UnsafeReceiver);
         }
-        if payment.expires.checked_sub(draft.height()).ok_or(Rejection::Expired)? >= self.replay_window {
+        let (id, expires) = (fingerprint(id), payment.expires);
+        if expires.checked_sub(own.height).ok_or(Rejection::Expired)? >= self.replay_window {
             return Err(Rejection::TooEarly);
         }
-        if is_spent || draft.changes.has_spent(hash, spending) {
+        if self.replay.contains(id_hash, id, expires)
+            || below.iter().any(|layer| layer.has_spent(id_hash, id, expires))
+            || own.has_spent(id_hash, id, expires)
+        {
             return Err(Rejection::Replay);
         }
-        let balance = |party: &Party| draft.changes.balance(party).unwrap_or(party.opening);
-        let before = [balance(sender), balance(receiver)];
-        let [left, received] = match draft.is_strict {
-            true => draft.changes.totals.admit(&draft.changes.money, payment, before)?,
-            false => draft.changes.totals.pay(&draft.changes.money, payment, before)?,
+        let sender = self.party(own, below, &payment.sender, guesses[0], hashes[0]);
+        let receiver = self.party(own, below, &payment.receiver, guesses[1], hashes[1]);
+        let before = [sender.balance, receiver.balance];
+        let [left, received] = match is_strict {
+            true => own.totals.admit(&own.money, payment, before)?,
+            false => own.totals.pay(&own.money, payment, before)?,
         };
-        if draft.changes.totals.has_swept_past_cap(&draft.changes.money, payment, [before[1], received]) {
-            draft.changes.is_admissible = false;
+        if own.totals.has_swept_past_cap(&own.money, payment, [before[1], received]) {
+            own.is_admissible = false;
         }
-        draft.changes.set_balance(sender, left);
-        draft.changes.set_balance(receiver, received);
-        draft.changes.spend(hash, spending);
+        own.set_balance(&sender, left);
+        own.set_balance(&receiver, received);
+        own.spend(id_hash, id, expires);
         Ok(())
     }
-}
-
-fn batches<'a>(
-    ids: &'a [TransferId],
-    transfers: &'a [Transfer],
-) -> impl Iterator<Item = (&'a [TransferId], Vec<&'a Payment>)> {
-    assert_eq!(ids.len(), transfers.len(), "each transfer comes with its id");
-    let payments = transfers.chunks(BATCH).map(|batch| batch.iter().map(|it| &it.payment).collect());
-    ids.chunks(BATCH).zip(payments)
 }

@@ -1,13 +1,15 @@
 //! The threads that check signatures and decode slices.
 
 use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
+use std::time::Instant;
 
 use anyhow::Result;
 use tidewater_chain::Verifier;
-use tidewater_validator::{Event, Job, JobQueue, Lane, Source};
+use tidewater_validator::{Event, Job, JobQueue, Lane, Outcome, Source};
 
 use super::inbox::Inbox;
 use super::mailbox::Mailbox;
+use super::pace::Pace;
 use crate::hooks::WatchJobs;
 
 #[derive(Default)]
@@ -84,7 +86,15 @@ impl Pool {
     ) -> Result<()> {
         while let Some(job) = self.queue.take(JobQueue::pop) {
             watch.iter().for_each(|watch| watch(&job));
-            let outcome = job.run(verifier);
+            let outcome = match job {
+                Job::Snapshot(work) => {
+                    let chain = verifier.chain();
+                    let mut pace =
+                        Pace::new(Instant::now(), chain.latest_rules().time_of(chain.snapshot_blocks()));
+                    Outcome::Snapshot(work.run_paced(verifier, &mut || pace.rest()))
+                }
+                job => job.run(verifier),
+            };
             self.backlog.fetch_sub(1, Relaxed);
             inbox.report(Event::Done(outcome));
         }

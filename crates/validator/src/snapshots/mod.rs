@@ -19,6 +19,10 @@ use crate::policy::snapshots::STALLS_FOR_A_SNAPSHOT;
 use crate::view::View;
 use crate::{Command, Counter, Forged, Job, Time};
 
+/// While no newer one is certified, a snapshot is given up once the ledger has spent this much memory on keeping it as it was.
+/// At 48,000 transfers a second that takes about eight minutes.
+const MAX_UPKEEP_BYTES: usize = 1 << 29;
+
 /// What the other components need to know.
 pub(crate) enum Output {
     /// These peers sent something forged.
@@ -106,8 +110,9 @@ impl Snapshots {
             Own::Hashing => return cx.effects.count(Counter::SnapshotsLeftOut, 1),
             Own::Attesting(image, _) => Some(image),
         };
-        let retired =
-            self.shelf.drain(self.shelf.len().min(1)..).map(|it| it.image).chain(uncertified).collect();
+        let is_kept = |it: &&Certified| uncertified.is_none() || it.image.upkeep_bytes() <= MAX_UPKEEP_BYTES;
+        let kept = self.shelf.iter().take(1).filter(is_kept).count();
+        let retired = self.shelf.drain(kept..).map(|it| it.image).chain(uncertified).collect();
         let earlier = self.shelf.first().map(|it| it.image.clone());
         cx.effects.run(Job::Snapshot(Work::Hash(Box::new(ledger.snapshot()), earlier, retired)));
     }
