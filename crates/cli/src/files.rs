@@ -1,5 +1,6 @@
 //! Reading and writing files, with errors that name them.
 
+use std::io::Write;
 use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result};
@@ -46,7 +47,12 @@ pub(crate) fn create_json(path: &Path, value: &impl Serialize) -> Result<()> {
 
 /// Writes a new file that holds no secret, as [`files::create`] does.
 pub(crate) fn create(path: &Path, bytes: &[u8]) -> Result<()> {
-    files::create(path, bytes, 0o666)
+    create_with(path, |file| file.write_all(bytes))
+}
+
+/// The same, as [`files::create_with`] does.
+pub(crate) fn create_with(path: &Path, write: impl Fn(&mut dyn Write) -> std::io::Result<()>) -> Result<()> {
+    files::create_with(path, write, 0o666)
         .with_context(|| format!("cannot create {}; choose another path", path.display()))
 }
 

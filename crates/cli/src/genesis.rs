@@ -5,14 +5,16 @@ use std::fs;
 use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result, bail, ensure};
+use rayon::slice::ParallelSliceMut;
 use serde_json::json;
 use tidewater_chain::{
-    Accounts, Allocation, Chain, Committee, Genesis, Member, Parameter, Parameters, Stake, UnixMs,
+    Accounts, Allocation, Chain, Committee, Genesis, GenesisError, Member, Parameter, Parameters, Stake,
+    UnixMs,
 };
 
 use crate::dates::Start;
-use crate::money::{DEFAULT_MAX_ACCOUNTS, FirstRules, shown};
-use crate::output::{Output, counted, spinner};
+use crate::money::{FirstRules, default_max_accounts, shown};
+use crate::output::{Output, counted, progress, spinner};
 use crate::{files, keys, table};
 
 pub(crate) const GENESIS_FILE: &str = "genesis.json";
@@ -43,7 +45,7 @@ pub(crate) struct Assemble {
     #[arg(long, value_name = "PERCENT")]
     relay_cap_percent: Option<u32>,
     /// The least that an account may hold, short of nothing. The lower it is, the less it costs to fill the chain with
-    /// accounts [default: the supply divided by 67 million, or 1 with --issuer or --max-accounts]
+    /// accounts [default: the supply divided by 67 million or, for more accounts than that, by twice their count; 1 with --issuer or --max-accounts]
     #[arg(long, value_name = "AMOUNT")]
     least_balance: Option<u64>,
     /// For how many blocks a transfer can be valid. Validators remember that many blocks' transfers
@@ -75,9 +77,10 @@ impl Assemble {
         let is_capped = self.money.issuer.is_some() || self.money.rules.max_accounts.is_some();
         let (least_balance, fundable) =
             choose_least_balance(self.least_balance.or(is_capped.then_some(1)), &allocations)?;
-        let settings = self.money.settings(
-            !tidewater_chain::predates_epochs(self.start.protocol) && fundable > DEFAULT_MAX_ACCOUNTS.into(),
-        )?;
+        let cap = default_max_accounts(allocations.len());
+        let settings = self
+            .money
+            .settings(!tidewater_chain::predates_epochs(self.start.protocol) && fundable > cap.into(), cap)?;
         let Self { slot_ms, relay_cap_percent, replay_window, block_transfers, .. } = self;
         let parameters = Parameters {
             slot_ms,
@@ -111,8 +114,9 @@ impl Assemble {
 
 /// The least balance, and how many accounts the opening supply could then fill.
 fn choose_least_balance(given: Option<u64>, allocations: &[Allocation]) -> Result<(u64, u64)> {
-    let supply = Accounts::of(allocations.iter().copied())?.supply;
-    let least = given.unwrap_or(supply.div_ceil(DEFAULT_MAX_ACCOUNTS.into()));
+    let supply = allocations.iter().try_fold(0u64, |sum, it| sum.checked_add(it.balance));
+    let supply = supply.ok_or(GenesisError::Supply)?;
+    let least = given.unwrap_or(supply.div_ceil(default_max_accounts(allocations.len()).into()));
     if let Some(Allocation { address, balance }) = allocations.iter().find(|it| it.balance < least) {
         bail!(
             "{address} would open with {balance}, below the least balance of {least}; give it more, or lower --least-balance"
@@ -140,12 +144,21 @@ pub(crate) fn write(
     allocations: &[Allocation],
 ) -> Result<Chain> {
     ensure!(!path.exists(), "{} exists already; choose another folder", path.display());
-    let _spinner = spinner("Checking and writing the genesis");
+    let spinner = spinner("Checking the genesis");
     let accounts = Accounts::of(allocations.iter().copied())?;
     let chain = Chain::new(Genesis { protocol, name, parameters, validators, accounts, settings })?;
-    let mut bytes = Vec::new();
-    allocations.iter().try_for_each(|allocation| borsh::to_writer(&mut bytes, allocation))?;
-    files::create(&path.with_file_name(ACCOUNTS_FILE), &bytes)?;
+    drop(spinner);
+    let bar = progress("Writing the balances", allocations.len() as u64);
+    files::create_with(&path.with_file_name(ACCOUNTS_FILE), |file| {
+        let (mut bytes, mut chunks) = (Vec::new(), allocations.chunks(1 << 14));
+        bar.reset();
+        chunks.try_for_each(|chunk| {
+            bytes.clear();
+            chunk.iter().try_for_each(|allocation| borsh::to_writer(&mut bytes, allocation))?;
+            bar.inc(chunk.len() as u64);
+            file.write_all(&bytes)
+        })
+    })?;
     files::create_json(path, chain.genesis())?;
     Ok(chain)
 }
@@ -179,7 +192,8 @@ fn read_balances(
     out: Output,
 ) -> Result<Vec<Allocation>> {
     let (name, mut rows) = (path.display(), table::read(path, table::Kind::Balances, currency, out)?);
-    rows.sort_unstable_by_key(|row| (row.address, row.line));
+    let _spinner = spinner("Sorting the accounts");
+    rows.par_sort_unstable_by_key(|row| (row.address, row.line));
     if let Some([one, other]) = rows.windows(2).find(|pair| pair[0].address == pair[1].address) {
         bail!(
             "{name} lists {} twice, on lines {} and {}; give each account one line",

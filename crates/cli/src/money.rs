@@ -23,7 +23,7 @@ pub(crate) struct Rules {
     /// The supply beyond which the issuer cannot mint
     #[arg(long, value_name = "AMOUNT", help_heading = "Money")]
     max_supply: Option<u64>,
-    /// The most accounts that may hold money. Each takes about 50 bytes of memory [default, where one is needed: 67 million]
+    /// The most accounts that may hold money. Each takes about 75 bytes of memory [default, where one is needed: 67 million, or twice a larger genesis's]
     #[arg(long, value_name = "N", help_heading = "Money")]
     pub(crate) max_accounts: Option<u32>,
     /// The code by which amounts are shown and may be typed, such as USD. It can be set only once
@@ -34,8 +34,16 @@ pub(crate) struct Rules {
     decimals: Option<u8>,
 }
 
-/// So many accounts take about 3 GB of a validator's memory.
-pub(crate) const DEFAULT_MAX_ACCOUNTS: u32 = 1 << 26;
+/// So many accounts take about 5 GB of a validator's memory.
+const DEFAULT_MAX_ACCOUNTS: u32 = 1 << 26;
+
+/// For a chain that opens with so many `accounts`.
+pub(crate) fn default_max_accounts(accounts: usize) -> u32 {
+    match accounts as u64 {
+        many if many > DEFAULT_MAX_ACCOUNTS.into() => (2 * many).min(tidewater_chain::MAX_ACCOUNTS) as u32,
+        _ => DEFAULT_MAX_ACCOUNTS,
+    }
+}
 
 impl Rules {
     pub(crate) fn currency(&self) -> Result<Option<Currency>> {
@@ -43,15 +51,15 @@ impl Rules {
         given.map(|(code, decimals)| Currency::new(code, decimals).context(Currency::RULE)).transpose()
     }
 
-    /// In the order of their tags. With `needs_cap` they bound the accounts.
-    pub(crate) fn settings(&self, issuer: Option<Issuer>, needs_cap: bool) -> Result<Vec<Parameter>> {
+    /// In the order of their tags. They bound the accounts at `cap`, unless they name another bound.
+    pub(crate) fn settings(&self, issuer: Option<Issuer>, cap: Option<u32>) -> Result<Vec<Parameter>> {
         let settings = [
             self.fee.map(Parameter::Fee),
             self.fee_account.map(Parameter::FeeAccount),
             self.max_fee.map(Parameter::MaxFee),
             issuer.map(Parameter::Issuer),
             self.max_supply.map(Parameter::MaxSupply),
-            self.max_accounts.or(needs_cap.then_some(DEFAULT_MAX_ACCOUNTS)).map(Parameter::MaxAccounts),
+            self.max_accounts.or(cap).map(Parameter::MaxAccounts),
             self.currency()?.map(Parameter::Currency),
         ];
         Ok(settings.into_iter().flatten().collect())
@@ -69,9 +77,9 @@ pub(crate) struct FirstRules {
 }
 
 impl FirstRules {
-    pub(crate) fn settings(&self, needs_cap: bool) -> Result<Vec<Parameter>> {
+    pub(crate) fn settings(&self, needs_cap: bool, cap: u32) -> Result<Vec<Parameter>> {
         let issuer = self.issuer.map(|address| Issuer { address, consent: None });
-        self.rules.settings(issuer, needs_cap || issuer.is_some())
+        self.rules.settings(issuer, (needs_cap || issuer.is_some()).then_some(cap))
     }
 }
 
@@ -130,4 +138,16 @@ pub(crate) fn describe_money(money: &MoneyStatus) -> Vec<String> {
             .map(|(issuer, most)| format!("  issuer     {issuer}, up to {}", show(most))),
     );
     lines
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// A genesis that could be made before keeps its cap, and so its id.
+    #[test]
+    fn the_default_cap_holds_any_genesis_and_changes_only_for_one_that_it_would_not_hold() {
+        let caps = [0, 1 << 26, (1 << 26) + 1, 200_000_000, 1 << 31].map(default_max_accounts);
+        assert_eq!(caps, [1 << 26, 1 << 26, (1 << 27) + 2, 400_000_000, 1 << 31]);
+    }
 }

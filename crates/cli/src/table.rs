@@ -29,9 +29,12 @@ use crate::{files, keys};
 
 /// The rows of a CSV file, in its order.
 pub(crate) fn read(path: &Path, kind: Kind, currency: Option<Currency>, out: Output) -> Result<Vec<Row>> {
-    let spinner = spinner("Reading the table");
-    let table = parse(&files::read_text(path)?, kind, currency);
+    let spinner = spinner("Opening the table");
+    let text = files::read_text(path)?;
     drop(spinner);
+    let bar = progress("Reading the table", text.len() as u64);
+    let table = parse_with(&text, kind, currency, |bytes| bar.inc(bytes as u64));
+    drop((bar, text));
     let rows = table.map(|(rows, remark)| {
         remark.inspect(|it| out.remark(it));
         rows
@@ -57,19 +60,32 @@ pub(crate) fn write(rows: &[Row]) -> String {
 /// This takes most of the time, so every core helps.
 fn check_receivers(rows: Vec<Row>) -> Result<Vec<Row>> {
     let bar = progress("Checking the addresses", rows.len() as u64);
-    let first_fault = rows.par_iter().find_map_first(|row| {
-        bar.inc(1);
-        keys::check_receiver(row.address).with_context(|| format!("line {}", row.line)).err()
+    let first_fault = rows.par_chunks(256).find_map_first(|rows| {
+        bar.inc(rows.len() as u64);
+        rows.iter().find_map(|row| {
+            keys::check_receiver(row.address).with_context(|| format!("line {}", row.line)).err()
+        })
     });
     first_fault.map_or(Ok(rows), Err)
 }
 
 /// The rows, and what the user should know of how they were read.
 fn parse(text: &str, kind: Kind, currency: Option<Currency>) -> Result<(Vec<Row>, Option<String>)> {
+    parse_with(text, kind, currency, drop)
+}
+
+/// Tells `on_read` how many bytes each row takes.
+fn parse_with(
+    text: &str,
+    kind: Kind,
+    currency: Option<Currency>,
+    on_read: impl Fn(usize),
+) -> Result<(Vec<Row>, Option<String>)> {
     let delimiter = delimiter(text);
     let columns = Columns::find(records(text, delimiter), kind)?;
     let mut rows = Vec::new();
     for record in records(text, delimiter) {
+        on_read(record.text.len());
         let read =
             columns.read(&record, delimiter, currency).with_context(|| format!("line {}", record.line));
         rows.extend(read.map_err(|error| {

@@ -1,5 +1,6 @@
 //! Files that people handle: the one reader of their text, and the one writer of new ones.
 
+use std::borrow::Cow;
 use std::fs::{self, File};
 use std::io::{self, Read, Write};
 use std::os::unix::fs::OpenOptionsExt;
@@ -35,7 +36,13 @@ pub fn decode(mut file: impl Read) -> io::Result<String> {
         );
         return Err(io::Error::new(io::ErrorKind::InvalidData, cause));
     }
-    Ok(text.into_owned())
+    // A table of balances may fill half the memory, so the text stays where it is.
+    let mark = match text {
+        Cow::Owned(text) => return Ok(text),
+        Cow::Borrowed(text) => bytes.len() - text.len(),
+    };
+    bytes.drain(..mark);
+    String::from_utf8(bytes).map_err(|error| io::Error::new(io::ErrorKind::InvalidData, error.utf8_error()))
 }
 
 /// The text of a genesis file. `advice` says how to name another, for what is not text may well be the accounts file.
@@ -67,11 +74,25 @@ pub fn unreadable(error: io::Error, file: impl std::fmt::Display, advice: &str) 
 /// It never replaces a file, which might be a key or somebody's only proof of payment. And the file appears only once it is
 /// whole, for a part of it would stand in the way of the next attempt. That takes a file system with hard links.
 pub fn create(path: &Path, bytes: &[u8], mode: u32) -> io::Result<()> {
-    create_by(|draft| Ok(linkat(CWD, draft, CWD, path, AtFlags::SYMLINK_FOLLOW)?), path, bytes, mode)
+    create_with(path, |file| file.write_all(bytes), mode)
 }
 
-fn create_by(link: impl Fn(&Path) -> io::Result<()>, path: &Path, bytes: &[u8], mode: u32) -> io::Result<()> {
-    let fill = |mut file: &File| file.write_all(bytes).and_then(|()| file.sync_all());
+/// The same for a file that is too large to hold in memory. `write` may be called more than once, each time for all of it.
+pub fn create_with(
+    path: &Path,
+    write: impl Fn(&mut dyn Write) -> io::Result<()>,
+    mode: u32,
+) -> io::Result<()> {
+    create_by(|draft| Ok(linkat(CWD, draft, CWD, path, AtFlags::SYMLINK_FOLLOW)?), path, write, mode)
+}
+
+fn create_by(
+    link: impl Fn(&Path) -> io::Result<()>,
+    path: &Path,
+    write: impl Fn(&mut dyn Write) -> io::Result<()>,
+    mode: u32,
+) -> io::Result<()> {
+    let fill = |mut file: &File| write(&mut file).and_then(|()| file.sync_all());
     let write = |path: &Path| {
         let file = File::options().write(true).create_new(true).mode(mode).open(path)?;
         fill(&file).inspect_err(|_| drop(fs::remove_file(path)))
@@ -153,8 +174,8 @@ mod tests {
         let dir = tempfile::tempdir().unwrap();
         let path = dir.path().join("receipt");
         let as_fat_does = |_: &Path| Err(io::ErrorKind::PermissionDenied.into());
-        create_by(as_fat_does, &path, b"first", 0o666).unwrap();
-        create_by(as_fat_does, &path, b"another", 0o666).unwrap_err();
+        create_by(as_fat_does, &path, |file| file.write_all(b"first"), 0o666).unwrap();
+        create_by(as_fat_does, &path, |file| file.write_all(b"another"), 0o666).unwrap_err();
         assert_eq!(fs::read(&path).unwrap(), b"first");
         assert_eq!(fs::read_dir(dir.path()).unwrap().count(), 1);
     }

@@ -65,7 +65,11 @@ impl Devnet {
         // Listening first means that a signal cannot leave the folder half made.
         let interrupted = interruption()?;
         let folder = Folder::lock(self.dir, self.api_port)?;
-        let chain = folder.open(self.validators, self.block_transfers, self.money.settings(false)?)?;
+        let chain = folder.open(
+            self.validators,
+            self.block_transfers,
+            self.money.settings(false, crate::money::default_max_accounts(0))?,
+        )?;
         if let Some(blocks) = self.retain_blocks {
             check_retention(chain.replay_window(), blocks).map_err(anyhow::Error::msg)?;
         }

@@ -75,7 +75,8 @@ impl Propose {
         let (chain, epoch) = (client.chain(), client.chain().latest_epoch());
         let expires = self.expires.unwrap_or(height + epoch.rules.slots_in(LIFETIME));
         ensure!(expires > height, "the chain is at height {height} already; give a later --expires, or none");
-        let proposal = Proposal { previous: epoch.hash, expires, changes: self.changes(epoch)? };
+        let cap = crate::money::default_max_accounts(chain.genesis().accounts.count as usize);
+        let proposal = Proposal { previous: epoch.hash, expires, changes: self.changes(epoch, cap)? };
         let summary = Summary::new(chain, &proposal, &super::preview(chain, &proposal)?);
         if !out.json {
             note(&format!("{summary}\nSend it to every operator, present and new, for `tidewater approve`."));
@@ -83,7 +84,8 @@ impl Propose {
         print(&serde_json::to_string_pretty(&proposal)?)
     }
 
-    fn changes(&self, Epoch { committee, rules, money, .. }: &Epoch) -> Result<Vec<Change>> {
+    /// `cap` bounds the accounts, if the changes need a bound and name none.
+    fn changes(&self, Epoch { committee, rules, money, .. }: &Epoch, cap: u32) -> Result<Vec<Change>> {
         let mut changes = Vec::new();
         for (path, stake) in &self.admit {
             changes.push(Change::Admit(Member { stake: *stake, entry: read_entry(path)? }));
@@ -99,7 +101,7 @@ impl Propose {
         let issuer =
             self.issuer.as_ref().map(|path| files::read_json(path, "an issuer's consent")).transpose()?;
         let needs_cap = money.max_accounts.is_none() && (issuer.is_some() || self.least_balance.is_some());
-        changes.extend(self.rules.settings(issuer, needs_cap)?.into_iter().map(Change::Set));
+        changes.extend(self.rules.settings(issuer, needs_cap.then_some(cap))?.into_iter().map(Change::Set));
         changes.extend(self.least_balance.map(Parameter::LeastBalance).map(Change::Set));
         if self.history_root {
             ensure!(
