@@ -75,7 +75,7 @@ impl Connection {
     }
 
     fn validity_seconds(&self) -> f64 {
-        self.0.chain().latest_rules().time_of(self.0.validity()).as_secs_f64()
+        self.0.lifetime().as_secs_f64()
     }
 
     fn batch(&self, in_flight: usize) -> Batch {

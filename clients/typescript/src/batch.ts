@@ -10,6 +10,7 @@ import { REFUSALS } from "./failover.js";
 import { Hash, Receipt, type BlockId, type FinalityProof, type Transfer } from "./formats.js";
 import type { Api, Json } from "./http.js";
 import { checkInclusion, growLevels, leaf, pathIn, sharedNodes } from "./merkle.js";
+import { firstHeightFor } from "./spans.js";
 import { inTurns } from "./steps.js";
 import { ABRIDGED } from "./stretches.js";
 import type { Ties } from "./ties.js";
@@ -145,7 +146,7 @@ export class Batch {
    */
   async #untilNear({ url, signal }: Api, height: number): Promise<void> {
     const spanMs = 2 * this.tip.validators.options.patienceMs;
-    const near = height - spanMs / this.#chain.genesis.parameters.slot_ms;
+    const near = height - spanMs / this.tip.slotMs;
     const isFar = (said = this.#heartbeats.get(url)) =>
       said && performance.now() - said.at < spanMs && said.height < near;
     while (isFar() && this.tip.floor < near && !this.#deadEnds.has(url) && !signal?.aborted)
@@ -159,7 +160,7 @@ export class Batch {
     let next: { height: number; block?: BlockId } = { height: Infinity };
     for (const expires of expiries.sort((a, b) => b - a)) {
       if (expires < next.height) next = { height: expires };
-      while (next.height > Math.max(0, expires - this.#chain.genesis.parameters.replay_window)) {
+      while (next.height >= firstHeightFor(this.#chain, expires)) {
         const { height, block } = next;
         const parent = await validators.ask((api) => this.#searchBlock(api, height, block), signal, REFUSALS);
         next = { height: height - 1, block: parent };

@@ -13,10 +13,10 @@ import type { VoteKey } from "./keys.js";
 import { checkMoney, moneyAfter, type Money } from "./money.js";
 import { checkParametersExist, isKnown, nameOf, neededFor, PROTOCOL } from "./protocol.js";
 import { Amount, readSignature, senderOf, type Order, type RawSignature, type Signer } from "./signing.js";
+import { firstHeightFor } from "./spans.js";
 
 const SLOTS_PER_WINDOW = 4;
 const SLOTS_PER_EPOCH = 10_000_000_000;
-const ACTIVATION_DELAY_WINDOWS = 4;
 const ZERO = "00".repeat(32);
 const DEFAULT_BLOCK_TRANSFERS = 24_000;
 
@@ -54,14 +54,6 @@ export function copyTransfer(transfer: Transfer): Transfer {
 const message = (kind: Kind, chainId: Hash, value: Uint8Array) =>
   join([utf8ToBytes(`tidewater/${kind}`), hexToBytes(chainId), value]);
 
-/** The height of the boundary block that a reconfiguration block at `height` fixes. */
-export function boundaryAfter(chain: Chain, height: number): number {
-  const { replay_window } = chain.genesis.parameters;
-  const interval = Math.min(Math.max(2 * Math.floor(replay_window / 4), 4), 128);
-  const roundUp = (blocks: number) => Math.ceil(blocks / interval) * interval;
-  return roundUp(height) + roundUp(ACTIVATION_DELAY_WINDOWS * replay_window);
-}
-
 export const sameBlock = (a: BlockId, b: BlockId): boolean => a.slot === b.slot && a.hash === b.hash;
 
 export const epochOf = (slot: number): number => Math.floor(Math.max(0, slot - 1) / SLOTS_PER_EPOCH);
@@ -72,7 +64,7 @@ export function kindOf({ transfers, root, register }: Header): "ordinary" | "rec
   return root !== ZERO ? "suffix" : register !== ZERO ? "reconfiguration" : "ordinary";
 }
 
-export type EpochParameters = Readonly<{ protocol: number; block_transfers: number }>;
+export type EpochParameters = Readonly<{ protocol: number; block_transfers: number; slot_ms: number; replay_window: number }>;
 
 /** A run of blocks with one committee and one set of parameters. */
 export interface Epoch {
@@ -96,7 +88,7 @@ function checkVersion(json: unknown): void {
 }
 
 function firstMoney({ protocol, parameters: { least_balance }, settings = [] }: Genesis): Money {
-  const names = ["protocol", "block_transfers", "least_balance", ...settings.map(nameOf)];
+  const names = ["protocol", "block_transfers", "least_balance", "slot_ms", ...settings.map(nameOf)];
   ensure(new Set(names).size === names.length, "BadGenesis", "it sets a parameter twice");
   ensure(protocol > 1 || !settings.length, "BadGenesis", "settings need protocol 2");
   checkParametersExist(settings, protocol, "BadGenesis");
@@ -129,7 +121,8 @@ export class Chain {
     this.id = hash(message("genesis", version, Genesis.bytes(this.genesis)));
     const seats = this.genesis.validators.map((it, index) => ({ ...it, member: index, index }));
     const committee = new Committee(this.id, seats, { member: seats.length, index: seats.length, freed: [] });
-    const parameters = { protocol: this.genesis.protocol, block_transfers: limit };
+    const { slot_ms, replay_window } = this.genesis.parameters;
+    const parameters = { protocol: this.genesis.protocol, block_transfers: limit, slot_ms, replay_window };
     this.#epochs = [
       { number: 0, hash: this.id, firstHeight: 0, committee, parameters, money: firstMoney(this.genesis) },
     ];
@@ -178,7 +171,12 @@ export class Chain {
 
   /** The rules of money that the block at `height` obeys, as far as is known. */
   moneyAt(height: number): Money {
-    return this.#epochs.filter(({ firstHeight }) => firstHeight <= u64.read(height)).at(-1)!.money;
+    return this.epochAtHeight(height).money;
+  }
+
+  /** The epoch of the block at `height`, as far as is known. Its `parameters` have the slot's time and the replay window. */
+  epochAtHeight(height: number): Epoch {
+    return this.#epochs.filter(({ firstHeight }) => firstHeight <= u64.read(height)).at(-1)!;
   }
 
   /** What a unit is, if any known epoch says, for `parseAmount` and `formatAmount`. */
@@ -237,7 +235,7 @@ export class Chain {
 
   /** @internal Or the keys of a retired committee could put a payment of today into a block of their own time. */
   checkCouldHold(header: Header, { expires }: Payment): void {
-    const lowest = expires - this.genesis.parameters.replay_window + 1;
+    const lowest = firstHeightFor(this, expires);
     ensure(lowest < this.#endOf(header.slot), "WrongEpoch", "only a later epoch could hold this transfer");
   }
 

@@ -3,6 +3,7 @@
 import type { Chain } from "./chain.js";
 import { Duplicate, ensure } from "./errors.js";
 import type { Hash, Payment, Receipt, Transfer } from "./formats.js";
+import { lastExpiry } from "./spans.js";
 
 /** By last height, the ids of the payments that the clients of a chain have prepared. */
 const prepared = new WeakMap<Chain, Map<number, Set<Hash>>>();
@@ -13,7 +14,7 @@ export function distinctExpiry(chain: Chain, payment: Payment, height: number): 
   prepared.set(chain, byExpiry);
   for (const expires of byExpiry.keys()) if (expires <= height) byExpiry.delete(expires);
   for (let { expires } = payment; ; expires++) {
-    const isNear = expires === payment.expires || expires <= height + chain.genesis.parameters.replay_window;
+    const isNear = expires === payment.expires || expires <= lastExpiry(chain, height + 1);
     ensure(isNear, "TooManyEqual", "too many equal payments have just been signed; give each a reference of its own");
     const [ids, id] = [byExpiry.get(expires) ?? new Set<Hash>(), chain.transferId({ ...payment, expires })];
     if (ids.has(id)) continue;

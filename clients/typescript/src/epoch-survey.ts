@@ -38,7 +38,7 @@ export class EpochSurvey {
     const { chain, present } = this.epochs;
     const isOverdue = present.epoch !== present.begun;
     const blocksLeft = present.isRetiring ? (isOverdue ? 0 : present.blocksLeftAt(this.#last.height)) : Infinity;
-    const boundaryMs = Math.max(blocksLeft * chain.genesis.parameters.slot_ms, this.validators.options.patienceMs);
+    const boundaryMs = Math.max(blocksLeft * present.begun.parameters.slot_ms, this.validators.options.patienceMs);
     return this.#last.elapsedMs() > Math.min(present.delayMs / 2, boundaryMs);
   }
 

@@ -2,7 +2,7 @@
 
 import { equalBytes } from "@noble/curves/utils.js";
 import { bytesToHex, isBytes, utf8ToBytes } from "@noble/hashes/utils.js";
-import { boundaryAfter, checkChain, epochOf, kindOf, sameBlock, type Chain, type Epoch } from "./chain.js";
+import { checkChain, epochOf, kindOf, sameBlock, type Chain, type Epoch } from "./chain.js";
 import { Input, join } from "./codec.js";
 import { hash } from "./crypto.js";
 import { attempt, ensure, Invalid } from "./errors.js";
@@ -11,6 +11,7 @@ import { Present } from "./present.js";
 import { applyProposal, checkApprovals } from "./proposal.js";
 import { commitsToHistory } from "./protocol.js";
 import { bySignatures } from "./retirement.js";
+import { boundaryAfter } from "./spans.js";
 import { atOnce } from "./steps.js";
 import { certifiedBy, checkProof, claimedFinal, verifyCertificate, type Claimed } from "./verify.js";
 
@@ -38,7 +39,7 @@ function checkAnnouncement(chain: Chain, { change, block }: EpochChangeProof, id
     const [{ expires }, certified] = [change.approved.proposal, certifiedBy(block.reconfiguration)];
     ensure(header.height <= BigInt(expires), "Expired", `the proposal expired at height ${expires}`);
     rule(kindOf(header) === "reconfiguration" && header.register === id && isBefore(header));
-    rule(change.boundary_height === boundaryAfter(chain, header.height));
+    rule(change.boundary_height === boundaryAfter(chain, chain.epochAt(header.slot), header.height));
     rule(isBefore(certified) && certified.height <= change.boundary_height);
     if (isTrusted) return;
     certificatesOf(claimedFinal(finality));

@@ -36,6 +36,8 @@ type EpochCheck =
   // Of an epoch change, and of its proposal.
   | "BadApprovals"
   | "BlockLimit"
+  | "FixedSlot"
+  | "SlotTime"
   | "Conflict"
   | "Expired"
   | "FarExpiry"

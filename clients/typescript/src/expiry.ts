@@ -6,6 +6,7 @@ import { REFUSALS } from "./failover.js";
 import { BlockId, Excerpt, Hash, type Header, type Payment, type Receipt } from "./formats.js";
 import type { Api } from "./http.js";
 import { checkExcerpt, fingerprint, growTree } from "./merkle.js";
+import { firstHeightFor } from "./spans.js";
 import { inTurns } from "./steps.js";
 import { ABRIDGED } from "./stretches.js";
 import type { Ties } from "./ties.js";
@@ -43,7 +44,6 @@ export async function audit(
   const { chain, validators } = tip;
   const [id, { expires }] = [chain.transferId(payment), payment];
   if (expires === 0) return null;
-  const lowest = Math.max(1, expires - chain.genesis.parameters.replay_window + 1);
   // The order of the validators is the audit's own, lest one get the next payment by a quick block.
   const question = async (api: Api) => {
     await mayBeNear?.(api);
@@ -51,6 +51,8 @@ export async function audit(
   };
   const { last, url } = await validators.fork().ask(question, signal, REFUSALS);
   tip.note(last);
+  // Only now is every change of the replay window up to that block sure to be known.
+  const lowest = firstHeightFor(chain, expires);
 
   // The highest block that has not been ruled out. What one validator has proven stays proven, whoever goes on.
   let next = { height: expires, block: chain.blockId(last) };

@@ -62,6 +62,7 @@ const Parameter = choice({
   currency: Currency,
   proofs: u16,
   extension: closed({ name: string, value: string }),
+  slot_ms: u32,
 });
 export type Parameter = Value<typeof Parameter>;
 

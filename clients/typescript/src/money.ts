@@ -23,6 +23,7 @@ export type Money = Readonly<{
 export function moneyAfter(present: Money, settings: Parameter[]): Money {
   let next = present;
   for (const setting of settings) {
+    if ("slot_ms" in setting) continue;
     if ("protocol" in setting || "block_transfers" in setting || "proofs" in setting || "extension" in setting)
       continue;
     if ("issuer" in setting) {

@@ -52,7 +52,6 @@ export class Pages {
 
   /** The pages from `from` on that get anywhere, without end. */
   async *all(from: string, crowd: Crowd, signal?: AbortSignal): AsyncGenerator<Statement, never> {
-    const { slot_ms } = this.tip.chain.genesis.parameters;
     lastTouched(from);
     const leave = crowd.join(this.address);
     try {
@@ -61,7 +60,7 @@ export class Pages {
         const shared = await crowd.page(this.address, from, signal);
         const page = shared ?? (await this.#next(from, signal));
         from = page.next;
-        const nextBlockAt = performance.now() + slot_ms;
+        const nextBlockAt = performance.now() + this.tip.slotMs;
         yield { ...page, more: page.more || lastWhole(from) < floor };
         if (!shared && !page.more) await sleep(Math.max(0, nextBlockAt - performance.now()), signal);
       }
@@ -72,9 +71,9 @@ export class Pages {
 
   /** Polls until the page at `from` gets anywhere. */
   #next(from: string, signal?: AbortSignal): Promise<Statement> {
-    const { chain, validators } = this.tip;
+    const { validators } = this.tip;
     return validators.ask(async (api) => {
-      for (const began = performance.now(); ; await sleep(chain.genesis.parameters.slot_ms, api.signal)) {
+      for (const began = performance.now(); ; await sleep(this.tip.slotMs, api.signal)) {
         const page = await this.#read(api.inBackground(), from);
         if (page.transfers.length || blocksPassed(from, page) > 0) return this.#vouched(api, page);
         if (performance.now() - began > 2 * validators.options.patienceMs) throw new Problem("unavailable");

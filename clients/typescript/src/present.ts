@@ -2,10 +2,11 @@
 // is announced after its boundary. Until then the earlier committee must be believed, or payments would stop. But its
 // keys can replay those minutes for ever after, with any dates, so a reader counts them down on its own clock.
 
-import { boundaryAfter, type Chain, type Epoch } from "./chain.js";
+import type { Chain, Epoch } from "./chain.js";
 import type { Header } from "./formats.js";
 import { MOST_SILENCE_MS } from "./http.js";
 import { isOverturnedBy, isRetiredBy } from "./retirement.js";
+import { boundaryAfter } from "./spans.js";
 import { stopwatch } from "./stopwatch.js";
 
 /** A reader that has only one node's word allows so many slots for each block before a boundary, since some are skipped. */
@@ -30,7 +31,7 @@ export class Present {
 
   /** How long a change is pending at least, if no slot is skipped. */
   get delayMs(): number {
-    return boundaryAfter(this.chain, 0) * this.chain.genesis.parameters.slot_ms;
+    return boundaryAfter(this.chain, this.begun, 0) * this.begun.parameters.slot_ms;
   }
 
   /** The latest epoch that is proven to have begun. */
@@ -105,7 +106,7 @@ export class Present {
   }
 
   get #mostSlots(): number {
-    return SLOTS_PER_BLOCK * boundaryAfter(this.chain, 1);
+    return SLOTS_PER_BLOCK * boundaryAfter(this.chain, this.begun, 1);
   }
 
   #grant(grantedMs: number): void {
@@ -120,6 +121,6 @@ export class Present {
 
   /** With time to ask the nodes again. */
   #spanMs(slots: number): number {
-    return slots * this.chain.genesis.parameters.slot_ms + MOST_SILENCE_MS;
+    return slots * this.begun.parameters.slot_ms + MOST_SILENCE_MS;
   }
 }

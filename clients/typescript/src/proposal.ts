@@ -9,6 +9,7 @@ import { ensure } from "./errors.js";
 import { Hash, Proposal, type ApprovedProposal, type Entry, type Parameter } from "./formats.js";
 import { checkCurrency, checkMoney, moneyAfter, type Money } from "./money.js";
 import { checkParametersExist, isKnown, nameOf, neededFor } from "./protocol.js";
+import { allowsSlot, windowFor } from "./spans.js";
 
 const MAX_PROPOSAL_BYTES = 128 << 10;
 
@@ -50,7 +51,7 @@ function checkKeys(chain: Chain, epoch: Epoch, entries: Entry[]): void {
   }
 }
 
-function committeeAfter({ changes }: Proposal, present: Committee, id: Hash): Committee {
+function committeeAfter({ changes }: Proposal, present: Committee, id: Hash, isRenamed: boolean): Committee {
   // A map keeps its order, which is that of member numbers.
   const byMember = new Map(present.seats.map((seat) => [seat.member, seat]));
   const unused = { ...present.unused, freed: [...present.unused.freed] };
@@ -76,7 +77,7 @@ function committeeAfter({ changes }: Proposal, present: Committee, id: Hash): Co
   ensure(seats.length > 0, "Members", "a committee needs at least one member");
   const isSame =
     seats.length === present.seats.length && seats.every((it) => present.seat(it.index)?.stake === it.stake);
-  if (isSame) return present;
+  if (isSame && !isRenamed) return present;
   const kept = new Set(seats.map(({ index }) => index));
   const gone = present.seats.map(({ index }) => index).filter((index) => !kept.has(index));
   unused.freed.push(...gone.sort((a, b) => a - b));
@@ -85,18 +86,22 @@ function committeeAfter({ changes }: Proposal, present: Committee, id: Hash): Co
   return coming;
 }
 
-function parametersAfter(settings: Parameter[], present: EpochParameters): EpochParameters {
-  const { protocol, block_transfers: limit } = settings.reduce<EpochParameters>(
+function parametersAfter({ genesis }: Chain, settings: Parameter[], present: EpochParameters): EpochParameters {
+  const { protocol, block_transfers: limit, slot_ms } = settings.reduce<EpochParameters>(
     (sum, it) => ({ ...sum, ...it }),
     present,
   );
+  if (settings.some((it) => "slot_ms" in it)) {
+    ensure(present.protocol >= 3, "FixedSlot", "the slot's time can be set from protocol 3 on");
+    ensure(allowsSlot(genesis, slot_ms), "SlotTime", `this chain cannot have slots of ${slot_ms} ms`);
+  }
   checkParametersExist(settings, protocol, "UnknownParameter");
   const needed = neededFor(settings, present.protocol, protocol);
   ensure(isKnown(needed), "NewProtocol", `the proposal needs protocol version ${needed}; upgrade this client`);
   ensure(protocol >= Math.max(2, present.protocol), "OldProtocol", "the protocol must be at least 2, and cannot fall");
   const fits = limit >= 250 && limit <= 100_000;
   ensure(fits, "BlockLimit", "block_transfers must be from 250 to 100,000");
-  return { protocol, block_transfers: limit };
+  return { protocol, block_transfers: limit, slot_ms, replay_window: windowFor(genesis, slot_ms) };
 }
 
 function checkMoneySettings(chain: Chain, previous: Hash, settings: Parameter[], present: Money): void {
@@ -107,7 +112,7 @@ function checkMoneySettings(chain: Chain, previous: Hash, settings: Parameter[],
   checkMoney(present, settings, "Money");
 }
 
-/** What follows `epoch` if `proposal` ends it. The committee gets the new `id` only if a key or a stake changes. */
+/** What follows `epoch` if `proposal` ends it. The committee gets the new `id` only if a key, a stake or the replay window changes. */
 export function applyProposal(
   chain: Chain,
   epoch: Epoch,
@@ -120,9 +125,11 @@ export function applyProposal(
   ensure(typeof proposal.expires === "number", "FarExpiry", "a proposal must expire below height 2^53");
   checkConflicts(proposal, epoch.committee);
   checkKeys(chain, epoch, entriesOf(proposal));
-  const committee = committeeAfter(proposal, epoch.committee, id);
   const settings = proposal.changes.flatMap((change) => ("set" in change ? change.set : []));
-  const parameters = parametersAfter(settings, epoch.parameters);
+  const { replay_window } = epoch.parameters;
+  const isRenamed = settings.some((it) => "slot_ms" in it && windowFor(chain.genesis, it.slot_ms) !== replay_window);
+  const committee = committeeAfter(proposal, epoch.committee, id, isRenamed);
+  const parameters = parametersAfter(chain, settings, epoch.parameters);
   checkCurrency(epoch.money, settings, "Money");
   if (isKnown(parameters.protocol)) checkMoneySettings(chain, proposal.previous, settings, epoch.money);
   return { committee, parameters, money: moneyAfter(epoch.money, settings) };

@@ -13,6 +13,7 @@ import { Shared } from "./sharing.js";
 import { inTurns } from "./steps.js";
 import { ABRIDGED, gapIn } from "./stretches.js";
 import { EpochSurvey, MOST_TILL_WAIT_MS } from "./epoch-survey.js";
+import { beatMs, blocksIn, firstHeightFor, msBetween } from "./spans.js";
 import { checkProof } from "./verify.js";
 
 const VALIDITY_BLOCKS = 150;
@@ -154,7 +155,16 @@ export class Tip {
 
   /** How long a transfer lives that gets its last height from `expiry`. */
   get lifeMs(): number {
-    return this.#validity(0) * this.chain.genesis.parameters.slot_ms;
+    return msBetween(this.chain, this.floor, this.floor + this.#validity(0));
+  }
+
+  /** The time from one block to the next, as far as the chain is proven to have come. */
+  get slotMs(): number {
+    return this.chain.epochAtHeight(this.floor + 1).parameters.slot_ms;
+  }
+
+  get #beatMs(): number {
+    return beatMs(this.chain, this.chain.epochAtHeight(this.floor + 1));
   }
 
   /** The last height for a transfer that is signed now. */
@@ -220,7 +230,7 @@ export class Tip {
         ensureReached(height, floor);
       }
       // Only a status tells of a pending change, and the first may be from a stale node behind the same URL.
-      const least = this.floor - this.chain.genesis.parameters.replay_window;
+      const least = firstHeightFor(this.chain, this.floor) - 1;
       if (needsCurrent && status.height < least) ensureReached((await statusOf(api)).height, least);
       isCurrent = true;
     };
@@ -241,15 +251,13 @@ export class Tip {
 
   /** Whether a node says that its last block is not dated now. That has no proof, and only sets the order of requests. */
   #isOld(unixMs: unknown): boolean {
-    const { slot_ms } = this.chain.genesis.parameters;
-    return typeof unixMs === "number" && Math.abs(Date.now() - unixMs) > CURRENT_SLOTS * slot_ms;
+    return typeof unixMs === "number" && Math.abs(Date.now() - unixMs) > CURRENT_SLOTS * this.#beatMs;
   }
 
   /** The age at `nowMs` of the block at `height`, which is at most the floor, if it is current by its date. */
   #datedAgeMs(height: number, nowMs: number): number | undefined {
-    const { slot_ms } = this.chain.genesis.parameters;
-    const [ageMs, belowMs] = [nowMs - (this.#header?.time.unix_ms ?? Infinity), (this.floor - height) * slot_ms];
-    return Math.abs(ageMs) + belowMs <= CURRENT_SLOTS * slot_ms ? Math.max(0, ageMs + belowMs) : undefined;
+    const [ageMs, belowMs] = [nowMs - (this.#header?.time.unix_ms ?? Infinity), msBetween(this.chain, height, this.floor)];
+    return Math.abs(ageMs) + belowMs <= CURRENT_SLOTS * this.#beatMs ? Math.max(0, ageMs + belowMs) : undefined;
   }
 
   /**
@@ -278,9 +286,12 @@ export class Tip {
 
   /** How far above a height a transfer expires, if the chain has gone on for `missedMs` since. */
   #validity(missedMs: number): number {
-    const { slot_ms, replay_window } = this.chain.genesis.parameters;
-    const brief = Math.max(LEAST_TILL_BLOCKS, TILL_VALIDITY_MS / slot_ms);
-    const blocks = this.validators.options.till ? brief : VALIDITY_BLOCKS;
-    return Math.floor(Math.min(blocks + missedMs / slot_ms, (replay_window * 3) / 4));
+    const { chain, floor } = this;
+    const brief = Math.max(LEAST_TILL_BLOCKS * this.slotMs, TILL_VALIDITY_MS);
+    const lifeMs = this.validators.options.till ? brief : VALIDITY_BLOCKS * beatMs(chain, chain.epochs[0]!);
+    // A validator that is a little behind may still have an earlier epoch's replay window.
+    const windowAt = (height: number) => chain.epochAtHeight(Math.max(0, height)).parameters.replay_window;
+    const window = Math.min(windowAt(floor), windowAt(floor - Math.floor(windowAt(floor) / 8)));
+    return Math.floor(Math.min(blocksIn(chain, floor, lifeMs + missedMs), (window * 3) / 4));
   }
 }

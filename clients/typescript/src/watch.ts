@@ -64,7 +64,7 @@ export class Watchlist {
     const [blocks, waitedMs] = [this.#pace.blocks + passed, this.#pace.waitedMs + tookMs];
     const isDue = waitedMs >= 4 * this.tip.validators.options.patienceMs;
     this.#pace = hasBacklog && !isDue ? { blocks, waitedMs } : { blocks: 0, waitedMs: 0 };
-    return hasBacklog && isDue && blocks * this.tip.chain.genesis.parameters.slot_ms < 2 * waitedMs;
+    return hasBacklog && isDue && blocks * this.tip.slotMs < 2 * waitedMs;
   }
 
   async #fetch(api: Api, from: string): Promise<Json> {

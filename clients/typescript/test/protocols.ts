@@ -4,12 +4,31 @@ import { bytesToHex as hex, hexToBytes } from "@noble/hashes/utils.js";
 import { Input } from "../src/codec.js";
 import { EpochChangeProof } from "../src/formats.js";
 import { Chain, extendChain } from "../src/index.js";
+import { blocksIn, boundaryAfter, firstHeightFor, lastExpiry } from "../src/spans.js";
 import { cases, equal, type Suite } from "./expect.js";
 
 export function protocolSuite(vectors: any): Suite {
   // All that is wrong with a genesis has one name here.
   const named = (it: any) => (it.valid || it.input.proofs.length ? it : { ...it, error: "BadGenesis" });
   return {
+    "changes of the slot's time": () =>
+      cases(vectors.slot_changes, ({ genesis, proofs }) => {
+        const chain = new Chain(genesis);
+        for (const proof of proofs) extendChain(chain, proof);
+        return chain.epochs.map(({ committee, firstHeight, parameters: { replay_window: window } }) => ({
+          committee_id: committee.id,
+          replay_window: window,
+          spans: [0, 1, window >> 1, window - 1, window, 2 * window]
+            .map((after) => firstHeight + after)
+            .map((height) => [
+              height,
+              lastExpiry(chain, height),
+              firstHeightFor(chain, height),
+              boundaryAfter(chain, chain.epochAtHeight(height), height),
+              Math.floor(blocksIn(chain, Math.max(0, height - 3), 10_000)),
+            ]),
+        }));
+      }),
     "later protocols": () =>
       cases(vectors.later_protocols.map(named), ({ genesis, proofs, proof_bytes }) => {
         const chain = new Chain(genesis);

@@ -2,7 +2,7 @@
 
 import type { TestContext } from "node:test";
 import { setTimeout as sleep } from "node:timers/promises";
-import { boundaryAfter } from "../src/chain.js";
+import { boundaryAfter } from "../src/spans.js";
 import { hash } from "../src/crypto.js";
 import { hashOf } from "../src/epochs.js";
 import { Hash, Manifest, Proposal } from "../src/formats.js";
@@ -36,7 +36,7 @@ export function replaced(protocol: number, paidAt: number, dateMs = Date.now() -
   const [chain, payer] = [new Chain(genesis), new Account(vectors.keys.account_seed)];
   const pay = (amount: number) =>
     chain.sign(payer, { ...vectors.transfers[0].transfer.payment, amount, expires: paidAt + 5 });
-  const [transfer, unpaid, boundary] = [pay(250), pay(5_000_000), boundaryAfter(chain, ANNOUNCED_AT)];
+  const [transfer, unpaid, boundary] = [pay(250), pay(5_000_000), boundaryAfter(chain, chain.epochs[0]!, ANNOUNCED_AT)];
   const signed = (header: Header) => ({ header, descendants: [], finality: fastFinal(chain, chain.blockId(header)) });
 
   const headers: Header[] = [];

@@ -120,7 +120,7 @@ impl Code {
             Self::BadSignature => "sign the payment with the sender's key, for the chain id in /v1/status",
             Self::Expired => "it will never take effect; sign a new transfer with a later `expires`",
             Self::TooEarly => {
-                "set `expires` to at most the genesis's `replay_window` above the height in /v1/status"
+                "set `expires` to at most the chain's `replay_window` above the height in /v1/status"
             }
             Self::ZeroAmount => "send at least 1",
             Self::UnsafeReceiver => "ask the receiver for the address of its own key",

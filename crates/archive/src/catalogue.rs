@@ -299,7 +299,7 @@ mod tests {
     use tidewater_chain::{DEFAULT_BLOCK_LIMIT, MAX_BLOCK_LIMIT};
 
     use super::*;
-    use crate::policy::MAX_VOLUME_BLOCKS;
+    use tidewater_chain::MAX_VOLUME_BLOCKS;
 
     #[test]
     fn the_stripes_of_the_fullest_volume_are_numbered_in_one_byte() {

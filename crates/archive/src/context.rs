@@ -13,7 +13,7 @@ use tidewater_chain::{
 use tidewater_rotor::Time;
 
 use crate::layout::{Era, Layout};
-use crate::policy::{CALLS_AHEAD, MAX_PROOF_HEADERS, MAX_VOLUME_BLOCKS, MOST_VOLUMES_AHEAD, SWAMPED_COST};
+use crate::policy::{CALLS_AHEAD, MAX_PROOF_HEADERS, MOST_VOLUMES_AHEAD, SWAMPED_COST};
 use crate::{Counter, Custody, Disk, Message, Outlook, Output};
 
 /// Volume `v` holds the blocks from height `v * volume_blocks + 1` on.
@@ -22,7 +22,7 @@ pub type Volume = u64;
 /// How many blocks make a volume of `chain`. With a quarter of the replay window, a transfer lies in one of five,
 /// and every snapshot is of a volume's last block.
 pub fn volume_blocks(chain: &Chain) -> Height {
-    (chain.replay_window() / 4).clamp(1, MAX_VOLUME_BLOCKS)
+    chain.rules(0).volume_blocks()
 }
 
 /// The hash of the block at `height`, if our disk has that block, its child or its hash outside the shares.

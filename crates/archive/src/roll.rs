@@ -43,7 +43,7 @@ impl Roll {
     /// How many more volumes end before all have answered and read, so that their rolls must be called alongside. None if this one
     /// has not been enough, for those who lack a share go by which one we keep calling for.
     pub(crate) fn volumes_alongside(&self, terms: &Terms) -> Volume {
-        let lasts = terms.chain.latest_rules().time_of(volume_blocks(&terms.chain));
+        let lasts = terms.chain.present_rules().time_of(volume_blocks(&terms.chain));
         if self.has_gone_round() {
             0
         } else {

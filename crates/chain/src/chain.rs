@@ -4,7 +4,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use crate::epoch::Epochs;
-use crate::genesis::{SNAPSHOT_INTERVALS, default_block_transfers};
+use crate::genesis::default_block_transfers;
 use crate::retirement::Retirement;
 use crate::{
     BlockId, BlockTime, Committee, DEFAULT_BLOCK_LIMIT, Genesis, GenesisError, Hash, Header, Height, Rules,
@@ -112,30 +112,29 @@ impl Chain {
         budget.saturating_mul(limit.into()) / DEFAULT_BLOCK_LIMIT as u64
     }
 
-    /// The rules of the latest epoch that is known, which need not have begun. They are for waits and estimates, and judge no block.
-    pub fn latest_rules(&self) -> &Rules {
-        &self.latest_epoch().rules
-    }
-
-    /// Their time from one block to the next.
+    /// The time from one block to the next, in the epoch that is [under way](Self::present_rules).
     pub fn slot_time(&self) -> Duration {
-        self.latest_rules().slot_time()
+        self.present_rules().slot_time()
     }
 
-    /// Validators certify a snapshot at every height that is a multiple of this: half the replay window, within bounds.
-    /// It is rounded down to a whole number of the archive's volumes, which are a quarter of that window.
+    /// That epoch's [`Rules::beat`].
+    pub fn beat(&self) -> Duration {
+        self.present_rules().beat()
+    }
+
+    /// That epoch's [`Rules::span`].
+    pub fn span(&self, beats: impl Into<Height>) -> Height {
+        self.present_rules().span(beats.into())
+    }
+
+    /// That epoch's [`Rules::snapshot_blocks`].
     pub fn snapshot_blocks(&self) -> Height {
-        (self.replay_window() / 4 * 2).clamp(*SNAPSHOT_INTERVALS.start(), *SNAPSHOT_INTERVALS.end())
+        self.present_rules().snapshot_blocks()
     }
 
-    /// How many blocks could hold any one transfer. See [`Parameters::replay_window`](crate::Parameters::replay_window).
+    /// That epoch's [`Rules::replay_window`]. To judge a transfer, ask [`Self::last_expiry`] or [`Self::first_height_for`].
     pub fn replay_window(&self) -> Height {
-        self.genesis.parameters.replay_window
-    }
-
-    /// The height of the lowest block that could hold a transfer whose last height is `expires`.
-    pub fn first_height_for(&self, expires: Height) -> Height {
-        expires.saturating_sub(self.replay_window()) + 1
+        self.present_rules().replay_window
     }
 
     /// The rule that dates a block in a slot.

@@ -48,6 +48,19 @@ impl Epoch {
     }
 }
 
+impl Rules {
+    /// The fewest blocks from a reconfiguration block to its boundary block: a whole number of snapshots' intervals.
+    pub fn activation_delay(&self) -> Height {
+        (ACTIVATION_DELAY_WINDOWS * self.replay_window).next_multiple_of(self.snapshot_blocks())
+    }
+
+    /// [`Chain::boundary_height_after`], in an epoch with these rules.
+    pub fn boundary_height_after(&self, height: Height) -> Height {
+        let snapshot = height.checked_next_multiple_of(self.snapshot_blocks()).unwrap_or(Height::MAX);
+        snapshot.saturating_add(self.activation_delay())
+    }
+}
+
 /// What a reconfiguration block announces.
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
 #[cfg_attr(feature = "openapi", derive(utoipa::ToSchema))]
@@ -100,7 +113,9 @@ impl EpochChange {
     ) -> Self {
         Self {
             epoch: epoch + 1,
-            boundary_height: chain.boundary_height_after(height),
+            boundary_height: chain
+                .rules(Slot::from(epoch) * SLOTS_PER_EPOCH + 1)
+                .boundary_height_after(height),
             history: Self::has_root(chain, epoch).then(|| history.root()),
             approved,
         }
@@ -123,7 +138,7 @@ impl EpochChange {
         }
         let fits = self.ends_epoch_of(slot)
             && self.has_form_of_its_epoch(chain)
-            && self.boundary_height == chain.boundary_height_after(height);
+            && self.boundary_height == chain.rules(slot).boundary_height_after(height);
         fits.then_some(()).ok_or(EpochError::WrongBlock)
     }
 
@@ -286,7 +301,7 @@ pub enum EpochError {
 #[derive(Debug)]
 pub(crate) struct Epochs {
     known: boxcar::Vec<Epoch>,
-    money: MoneySchedule,
+    pub(crate) money: MoneySchedule,
     /// Each vote key since the genesis's, with its first epoch and its validator. Its lock also orders the writers.
     added_keys: Mutex<AddedKeys>,
     rival: OnceLock<EpochChangeProof>,
@@ -390,18 +405,21 @@ impl Chain {
     /// The height of the boundary block that a reconfiguration block at `height` fixes. It is that of a snapshot, so no volume
     /// of the archive spans two epochs.
     pub fn boundary_height_after(&self, height: Height) -> Height {
-        let snapshot = height.checked_next_multiple_of(self.snapshot_blocks()).unwrap_or(Height::MAX);
-        snapshot.saturating_add(self.activation_delay())
+        self.rules_at(height).boundary_height_after(height)
     }
 
-    /// The fewest blocks from a reconfiguration block to its boundary block: a whole number of snapshots' intervals.
+    /// The [`Rules::activation_delay`] of the epoch that is under way.
     pub fn activation_delay(&self) -> Height {
-        (ACTIVATION_DELAY_WINDOWS * self.replay_window()).next_multiple_of(self.snapshot_blocks())
+        self.present_rules().activation_delay()
     }
 
     /// The latest epoch that had been announced by the snapshot at `height`, as far as is known.
     pub fn epoch_announced_by(&self, height: Height) -> &Epoch {
-        self.epoch_at_height(height.saturating_add(self.activation_delay() + 1))
+        let present = self.epoch_at_height(height);
+        let latest_start = height.saturating_add(present.rules.activation_delay() + 1);
+        self.epoch(u64::from(present.number) + 1)
+            .filter(|it| it.first_height <= latest_start)
+            .unwrap_or(present)
     }
 
     /// Whether `header` is known to be at the last height of its epoch.
@@ -474,7 +492,10 @@ impl Chain {
             false => approved.check(self, before)?,
         };
         let first_height = boundary_height.checked_add(1).filter(|_| boundary_height >= before.first_height);
-        let is_same = approved.proposal.entries().next().is_none() && preview.coming == *before.committee;
+        // A reader who lacks a new replay window must not be able to check blocks, or it would take too few for a proof of expiry.
+        let is_same = approved.proposal.entries().next().is_none()
+            && preview.coming == *before.committee
+            && preview.rules.replay_window == before.rules.replay_window;
         Ok(Epoch {
             number,
             hash,

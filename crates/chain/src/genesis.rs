@@ -66,7 +66,7 @@ fn first_protocol() -> u16 {
 #[serde(deny_unknown_fields)]
 #[cfg_attr(feature = "openapi", derive(utoipa::ToSchema))]
 pub struct Parameters {
-    /// The time from one block to the next.
+    /// The time from one block to the next, until a proposal sets another.
     pub slot_ms: u32,
     // Off by default. Among 1,200 at full load, a cap of 400 cuts the busiest relay's upload from 2.4 to 0.84 Gbit/s
     // (computed, not measured). It is off because a cap gives weight to the number of validators, so silent small ones, or an
@@ -79,7 +79,7 @@ pub struct Parameters {
     #[cfg_attr(feature = "openapi", schema(value_type = String, pattern = "^[1-9][0-9]{0,19}$"))]
     pub least_balance: u64,
     /// A block at height `h` may hold a transfer only if `h <= expires < h + replay_window`. This bounds the ids that a
-    /// validator must remember to refuse replays.
+    /// validator must remember to refuse replays. It keeps its length in time when the slot's time changes.
     #[cfg_attr(feature = "openapi", schema(value_type = u64))]
     pub replay_window: Height,
     /// Where blocks' time begins, in milliseconds since 1970 (UTC). It should be shortly before the launch.
@@ -102,7 +102,7 @@ fn is_default_block_transfers(limit: &u32) -> bool {
 impl Default for Parameters {
     fn default() -> Self {
         Self {
-            slot_ms: 400,
+            slot_ms: crate::DEFAULT_SLOT_MS,
             relay_cap_percent: None,
             least_balance: 1,
             replay_window: DEFAULT_REPLAY_WINDOW,
@@ -323,7 +323,7 @@ impl Genesis {
         }
         let Parameters { slot_ms, relay_cap_percent, replay_window, start_ms, block_transfers, .. } =
             self.parameters;
-        if !(50..=60_000).contains(&slot_ms) || relay_cap_percent.is_some_and(|cap| cap < 100) {
+        if !crate::SLOT_TIMES_MS.contains(&slot_ms) || relay_cap_percent.is_some_and(|cap| cap < 100) {
             return Err(GenesisError::Parameters);
         }
         if !REPLAY_WINDOWS.contains(&replay_window) {

@@ -15,7 +15,7 @@ pub fn proves_some_change(verifier: &dyn Verifier, number: EpochNumber, proof: &
     let Ok((_, boundary)) = <(EpochNumber, Height)>::deserialize(&mut &proof[..]) else { return false };
     let is_before = |it: &Header| epoch_of(it.slot) + 1 == u64::from(number) && chain.knows_epoch_of(it.slot);
     let fits = |it: &Header| match it.kind() {
-        BlockKind::Reconfiguration(_) => chain.boundary_height_after(it.height) == boundary,
+        BlockKind::Reconfiguration(_) => chain.rules(it.slot).boundary_height_after(it.height) == boundary,
         BlockKind::Suffix => it.height == boundary,
         BlockKind::Ordinary => false,
     };

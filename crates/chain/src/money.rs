@@ -2,6 +2,7 @@
 
 use std::collections::HashSet;
 use std::mem::{Discriminant, discriminant};
+use std::ops::RangeInclusive;
 use std::sync::Arc;
 
 use borsh::{BorshDeserialize, BorshSerialize};
@@ -13,7 +14,7 @@ use crate::{AccountKey, Address, Currency, Domain, Hash, Height, PROTOCOL, Rules
 /// No chain may set a higher cap on its accounts.
 pub const MAX_ACCOUNT_CAP: u32 = 1 << 30;
 
-/// A parameter that a proposal can set. A genesis can set those from `fee` on, but for `least_balance`, which it has already.
+/// A parameter that a proposal can set. A genesis can set those from `fee` on, but for `least_balance` and `slot_ms`, which it has already.
 /// A later protocol adds [extensions](Self::Extension), or else raises the [version of proofs](Self::Proofs).
 #[derive(Debug, Clone, PartialEq, Eq, BorshSerialize, BorshDeserialize, Serialize, Deserialize)]
 #[serde(rename_all = "snake_case")]
@@ -47,6 +48,8 @@ pub enum Parameter {
     Proofs(u16),
     /// A parameter of a later protocol, which a reader hashes and skips.
     Extension(Extension),
+    /// The time from one block to the next, in milliseconds. The replay window keeps its length in time. It needs protocol 3.
+    SlotMs(u32),
 }
 
 impl Parameter {
@@ -145,7 +148,10 @@ impl Money {
             let is_repeated = !subjects.insert(setting.subject());
             let is_elsewhere = matches!(
                 setting,
-                Parameter::Protocol(_) | Parameter::BlockTransfers(_) | Parameter::LeastBalance(_)
+                Parameter::Protocol(_)
+                    | Parameter::BlockTransfers(_)
+                    | Parameter::LeastBalance(_)
+                    | Parameter::SlotMs(_)
             );
             require(!is_repeated && !is_elsewhere, "the genesis sets a parameter twice")?;
             require(
@@ -181,6 +187,7 @@ impl Money {
             match *setting {
                 Parameter::Protocol(_)
                 | Parameter::BlockTransfers(_)
+                | Parameter::SlotMs(_)
                 | Parameter::Proofs(_)
                 | Parameter::Extension(_) => {}
                 Parameter::Fee(fee) => next.fee = fee,
@@ -274,6 +281,17 @@ impl MoneySchedule {
     /// The other rules that it obeys.
     pub fn rules_at(&self, height: Height) -> &Rules {
         &self.entry(height).1
+    }
+
+    /// The heights up to `height` of each epoch that has any, with its rules. The latest comes first.
+    pub(crate) fn stretches_down_from(
+        &self,
+        height: Height,
+    ) -> impl Iterator<Item = (RangeInclusive<Height>, &Rules)> {
+        let latest_first = (0..self.0.count()).rev().filter_map(|place| self.0.get(place));
+        latest_first.filter(move |(from, ..)| *from <= height).scan(height, |last, (from, rules, _)| {
+            Some((*from..=std::mem::replace(last, from.saturating_sub(1)), rules))
+        })
     }
 
     fn entry(&self, height: Height) -> &(Height, Rules, Arc<Money>) {

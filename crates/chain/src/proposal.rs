@@ -1,6 +1,7 @@
 //! Proposals, the one way to change a committee or a parameter, and their approvals.
 
 use std::collections::{BTreeMap, BTreeSet, HashSet};
+use std::ops::RangeInclusive;
 use std::sync::Arc;
 
 use borsh::{BorshDeserialize, BorshSerialize};
@@ -109,6 +110,16 @@ pub enum ProposalError {
     /// The block limit would be out of range.
     #[error("block_transfers must be from {MIN_BLOCK_LIMIT} to {MAX_BLOCK_LIMIT}, and is {0}")]
     BlockLimit(u32),
+    /// It sets the slot's time, which the present protocol does not allow.
+    #[error("the slot's time can be set from protocol 3 on; enact `tidewater propose --protocol 3` first")]
+    FixedSlot,
+    /// The slot's time would be out of this chain's range.
+    #[error(
+        "slot_ms must be from {least} to {most} on this chain, and is {0}: it stays within a factor of four of the genesis's, \
+         and the replay window, which keeps its length in time, within 4 to 4,096 blocks",
+        least = .1.start(), most = .1.end()
+    )]
+    SlotTime(u32, RangeInclusive<u32>),
     /// The rules of money would not hold together.
     #[error(transparent)]
     Money(#[from] MoneyError),

@@ -31,7 +31,7 @@ impl Reached {
         let Some(epoch) = chain.epoch(epoch_of(slot)) else { return false };
         let beginning = (epoch.first_slot() - 1, epoch.first_height.saturating_sub(1));
         let (last_slot, height) = self.0.get(&epoch_of(slot)).copied().unwrap_or(beginning);
-        let soonest = chain.boundary_height_after(height + 1);
+        let soonest = epoch.rules.boundary_height_after(height + 1);
         let boundary = chain.epoch_after(slot).map_or(soonest, |next| next.first_height - 1);
         // Each block takes a slot.
         slot <= last_slot.saturating_add(boundary.saturating_sub(height))

@@ -4,7 +4,7 @@ use std::ops::RangeInclusive;
 use std::time::Duration;
 
 use crate::{
-    DEFAULT_BLOCK_LIMIT, Genesis, Height, MAX_BLOCK_LIMIT, MIN_BLOCK_LIMIT, Parameter, Parameters,
+    DEFAULT_BLOCK_LIMIT, Genesis, Height, Launch, MAX_BLOCK_LIMIT, MIN_BLOCK_LIMIT, Parameter, Parameters,
     ProposalError, TimeRule, UnixMs,
 };
 
@@ -25,12 +25,18 @@ pub struct Rules {
     pub slot_ms: u32,
     /// Where the chain's time begins. See [`Parameters::start_ms`].
     pub start_ms: UnixMs,
+    /// How far above a block a transfer in it may expire. It lasts as long as the genesis's. Near a boundary, ask
+    /// [`Chain::last_expiry`](crate::Chain::last_expiry).
+    pub replay_window: Height,
+    /// What its spans follow from.
+    pub launch: Launch,
 }
 
 impl Rules {
     pub(crate) fn of_genesis(genesis: &Genesis) -> Self {
-        let Parameters { block_transfers, slot_ms, start_ms, .. } = genesis.parameters;
-        Self { protocol: genesis.protocol, block_transfers, slot_ms, start_ms }
+        let Parameters { block_transfers, slot_ms, start_ms, replay_window, .. } = genesis.parameters;
+        let launch = Launch::new(&genesis.parameters, chooses_slot_time(genesis.protocol));
+        Self { protocol: genesis.protocol, block_transfers, slot_ms, start_ms, replay_window, launch }
     }
 
     /// The rules after a proposal with these `settings`, if a reader of this build can follow them.
@@ -40,6 +46,13 @@ impl Rules {
             match *setting {
                 Parameter::Protocol(version) => next.protocol = version,
                 Parameter::BlockTransfers(limit) => next.block_transfers = limit,
+                Parameter::SlotMs(_) if !self.chooses_slot_time() => return Err(ProposalError::FixedSlot),
+                Parameter::SlotMs(slot_ms) if !self.slot_times_ms().contains(&slot_ms) => {
+                    return Err(ProposalError::SlotTime(slot_ms, self.slot_times_ms()));
+                }
+                Parameter::SlotMs(slot_ms) => {
+                    (next.slot_ms, next.replay_window) = (slot_ms, self.launch.replay_window(slot_ms));
+                }
                 _ => {}
             }
         }
@@ -118,8 +131,18 @@ pub fn predates_epochs(protocol: u16) -> bool {
     protocol < 2
 }
 
+/// [`Rules::chooses_slot_time`], for one who has only the version.
+pub fn chooses_slot_time(protocol: u16) -> bool {
+    protocol >= 3
+}
+
 /// What the versions differ in.
 impl Rules {
+    /// Whether the proposal that ends this epoch may set the slot's time.
+    pub fn chooses_slot_time(&self) -> bool {
+        chooses_slot_time(self.protocol)
+    }
+
     /// Whether these are the rules of release 0.1.0, which knows no epochs, no settings and no other block limit. Only a chain's
     /// first epoch can have them.
     pub fn predates_epochs(&self) -> bool {

@@ -48,12 +48,14 @@ pub(crate) struct Assemble {
     /// accounts [default: the supply divided by 67 million or, for more accounts than that, by twice their count; 1 with --issuer or --max-accounts]
     #[arg(long, value_name = "AMOUNT")]
     least_balance: Option<u64>,
-    /// For how many blocks a transfer can be valid. Validators remember that many blocks' transfers
-    #[arg(long, value_name = "BLOCKS", default_value_t = Parameters::default().replay_window)]
-    replay_window: u64,
+    /// For how many blocks a transfer can be valid. Validators remember that many blocks' transfers [default: 256, or as long in
+    /// time with a shorter slot]
+    #[arg(long, value_name = "BLOCKS")]
+    replay_window: Option<u64>,
     /// The most transfers that a block may hold, from 250 to 100,000. Every validator must be able to carry that many in a slot
-    #[arg(long, value_name = "N", default_value_t = Parameters::default().block_transfers)]
-    block_transfers: u32,
+    /// [default: 24000, or as many in a second with a shorter slot]
+    #[arg(long, value_name = "N")]
+    block_transfers: Option<u32>,
     #[command(flatten)]
     start: Start,
     #[command(flatten)]
@@ -82,13 +84,18 @@ impl Assemble {
             .money
             .settings(!tidewater_chain::predates_epochs(self.start.protocol) && fundable > cap.into(), cap)?;
         let Self { slot_ms, relay_cap_percent, replay_window, block_transfers, .. } = self;
+        // Whoever assembles the genesis of an earlier protocol again must get the same chain id.
+        let usual = match tidewater_chain::chooses_slot_time(self.start.protocol) {
+            true => Parameters::with_slot(slot_ms),
+            false => Parameters::default(),
+        };
         let parameters = Parameters {
             slot_ms,
             relay_cap_percent,
             least_balance,
-            replay_window,
+            replay_window: replay_window.unwrap_or(usual.replay_window),
             start_ms,
-            block_transfers,
+            block_transfers: block_transfers.unwrap_or(usual.block_transfers),
         };
         let path = self.out.join(GENESIS_FILE);
         fs::create_dir_all(&self.out).with_context(|| format!("cannot create {}", self.out.display()))?;

@@ -62,7 +62,7 @@ pub(crate) struct Sign {
     order: Order,
     /// The last height at which it may take effect. `tidewater status` shows the chain's; 150 more is a minute at 400 ms a block
     ///
-    /// It is valid only in the genesis's `replay_window` of blocks that ends there, usually 256. Before those it is refused as
+    /// It is valid only in the replay window that ends there, which usually lasts 102 s. Before those it is refused as
     /// too early, but it is not void.
     #[arg(long, value_name = "HEIGHT")]
     expires: NonZeroU64,

@@ -217,12 +217,13 @@ impl Client {
 
     /// Reads every block that could hold a transfer with one of these `expiries`, and settles all such transfers.
     async fn scan(&self, progress: &Mutex<Progress>, expiries: BTreeSet<Height>) {
-        let (mut next, mut blocks) = (1, self.blocks(1));
-        for expires in expiries {
+        let (mut from, mut next, mut blocks) = (1, 1, self.blocks(1));
+        let mut expiries = expiries.into_iter().peekable();
+        while let Some(&expires) = expiries.peek() {
             // One stream must bring all the blocks for an expiry, for that ties them to the last by their hashes.
             let lowest = self.chain().first_height_for(expires);
-            if lowest > next {
-                (next, blocks) = (lowest, self.blocks(lowest));
+            if !(from..=next).contains(&lowest) {
+                (from, next, blocks) = (lowest, lowest, self.blocks(lowest));
             }
             while next <= expires {
                 let Ok(block) = blocks.next().await else { continue };
@@ -233,6 +234,10 @@ impl Client {
                     }
                 }
                 next += 1;
+            }
+            // Those blocks may have brought news of a longer replay window.
+            if expiries.next_if(|_| self.chain().first_height_for(expires) >= from).is_none() {
+                continue;
             }
             let Progress { open, settled, .. } = &mut *progress.lock();
             let expired = open.extract_if(|_, transfer| transfer.payment.expires == expires);

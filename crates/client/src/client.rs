@@ -32,7 +32,7 @@ pub struct Timing {
 impl Timing {
     /// Times that suit the slots of `chain`.
     pub fn of(chain: &Chain) -> Self {
-        let patience = (chain.slot_time() * 3).max(Duration::from_secs(1));
+        let patience = (chain.beat() * 3).max(Duration::from_secs(1));
         Self { patience, request: patience * 8, submit: patience * 100 }
     }
 

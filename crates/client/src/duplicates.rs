@@ -19,7 +19,7 @@ impl Client {
         // A till's life is the shortest, and a clone may be at one.
         *prepared = prepared.split_off(&(height + self.till_validity()));
         let first = payment.expires.max(height + self.validity());
-        for expires in first..=height + self.chain().replay_window() {
+        for expires in first..=self.chain().last_expiry(height + 1) {
             payment.expires = expires;
             if prepared
                 .entry(expires)

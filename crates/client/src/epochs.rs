@@ -153,7 +153,7 @@ impl Epochs {
     }
 
     fn longest_grace(&self) -> Height {
-        SLOTS_PER_BLOCK * self.chain.boundary_height_after(1)
+        SLOTS_PER_BLOCK * self.chain.present_rules().boundary_height_after(1)
     }
 
     fn begun(&self) -> &Epoch {

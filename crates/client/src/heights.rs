@@ -172,7 +172,7 @@ impl Client {
         status: &Status,
         height: Height,
     ) -> Result<(), Fault> {
-        let wanted = height.saturating_sub(self.chain().replay_window());
+        let wanted = height.saturating_sub(self.chain().window_of(height));
         let again = || async {
             let height = self.status_from(validator).await?.height;
             if height < wanted { Err(Fault::Behind { height, wanted }) } else { Ok(()) }
@@ -222,6 +222,6 @@ impl Client {
 
     /// How many blocks the chain makes in `time`, if no slot is skipped.
     pub(crate) fn blocks_in(&self, time: Duration) -> Height {
-        self.chain().latest_rules().slots_in(time)
+        self.chain().blocks_in(self.floor.get(), time)
     }
 }

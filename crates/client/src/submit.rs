@@ -12,7 +12,7 @@ use crate::duplicates::own_receipt;
 use crate::failover::{Heard, until};
 use crate::{Client, Endpoint, Error, Fault, Timing};
 
-/// How many blocks [`Client::sign`] gives a transfer: a minute, at 400 ms.
+/// How many blocks [`Client::sign`] gives a transfer: a minute, at 400 ms. With another slot it is [as long](tidewater_chain::Rules::beat).
 pub const VALIDITY_BLOCKS: u64 = 150;
 
 /// How long it gives one [at a till](Client::at_till): 12 blocks, at 400 ms. That outlasts a silent validator and a leader
@@ -77,15 +77,24 @@ impl Client {
 
     /// How many blocks a transfer that is signed here lives.
     pub fn validity(&self) -> Height {
-        if self.at_till { self.till_validity() } else { VALIDITY_BLOCKS.min(self.longest_validity()) }
+        let usual = self.chain().rules(0).beat() * VALIDITY_BLOCKS as u32;
+        if self.at_till { self.till_validity() } else { self.blocks_in(usual).min(self.longest_validity()) }
+    }
+
+    /// The least time that those blocks take.
+    pub fn lifetime(&self) -> Duration {
+        let height = self.floor.get();
+        self.chain().time_between(height, height + self.validity())
     }
 
     pub(crate) fn till_validity(&self) -> Height {
         self.blocks_in(TILL_VALIDITY).max(LEAST_TILL_BLOCKS).min(self.longest_validity())
     }
 
+    /// A validator that is a little behind may still have an earlier epoch's replay window.
     fn longest_validity(&self) -> Height {
-        self.chain().replay_window() * 3 / 4
+        let (height, window_at) = (self.floor.get(), |height| self.chain().rules_at(height).replay_window);
+        window_at(height).min(window_at(height.saturating_sub(window_at(height) / 8))) * 3 / 4
     }
 
     /// The most that a transfer which is signed now costs its sender, besides the amount. The issuer pays nothing.
@@ -96,7 +105,7 @@ impl Client {
         self.likely_height(true).await?;
         let next = self.floor.get() + 1;
         let fee_at = |height| self.chain().money_at(height).fee;
-        Ok(fee_at(next).max(fee_at(next + self.chain().replay_window())))
+        Ok(fee_at(next).max(fee_at(self.chain().last_expiry(next) + 1)))
     }
 
     /// Gives [`Error::Invalid`] for a transfer that this chain would never take. It asks nobody.

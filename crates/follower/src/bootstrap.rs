@@ -37,7 +37,7 @@ const BROKEN: &str =
 /// Does not give up until it has one.
 pub(crate) fn latest_ledger(epochs: &Epochs, sources: &[Endpoint]) -> Result<Ledger> {
     let chain = epochs.chain();
-    let limit = chain.latest_rules().time_of(chain.snapshot_blocks()) * INTERVALS_PER_ATTEMPT;
+    let limit = chain.present_rules().time_of(chain.snapshot_blocks()) * INTERVALS_PER_ATTEMPT;
     let attempts = async {
         loop {
             let offer = latest(epochs, sources).await;

@@ -76,7 +76,7 @@ impl Follower {
         ensure!(!sources.is_empty(), "there is nobody to follow; name the APIs of several validators");
         ensure!(!is_repeated, "a source is named twice; name each once");
         chain.require_known_protocols()?;
-        let least = 2 * chain.replay_window();
+        let least = 2 * chain.rules(0).replay_window;
         ensure!(
             retain_blocks.is_none_or(|blocks| blocks >= least),
             "a follower needs two replay windows of blocks, to refuse replays and to know what has expired; retain at least {least}"

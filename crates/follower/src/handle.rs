@@ -147,16 +147,16 @@ impl Handle {
             format!("has passed a barrier of {confirmed} in the last {BARRIER_LIFE:?}, and needs {needed}");
         if status.hung_disk {
             Err(explain(Code::Unavailable, "its disk does not answer"))
-        } else if !status.serving || behind > NEAR_TIP_SLOTS.into() {
+        } else if !status.serving || behind > self.sources.chain().span(NEAR_TIP_SLOTS) {
             Err(explain(Code::CatchingUp, format!("{heard}, is at least {behind} slots behind, {barriers}")))
         } else if u128::from(status.since_final_ms)
-            > (self.sources.chain().slot_time() * NEAR_TIP_SLOTS).as_millis()
+            > (self.sources.chain().beat() * NEAR_TIP_SLOTS).as_millis()
         {
             let seconds = status.since_final_ms / 1000;
             Err(explain(Code::Unavailable, format!("{heard}, and has had no block for {seconds} s")))
         } else if confirmed < needed {
             Err(explain(Code::Unavailable, format!("{heard}, {barriers}")))
-        } else if unindexed > NEAR_TIP_SLOTS.into() {
+        } else if unindexed > self.sources.chain().span(NEAR_TIP_SLOTS) {
             Err(explain(Code::CatchingUp, format!("its statements lack the last {unindexed} blocks")))
         } else if !self.sources.can_relay() {
             Err(explain(Code::Unavailable, "it can pass transfers on to none of its sources"))
@@ -196,7 +196,7 @@ impl Backend for Handle {
         Box::pin(async move {
             let _turn = timeout(PATIENCE, self.balance_turns.acquire()).await.map_err(|_| Code::Busy)?;
             let age = MAX_SNAPSHOT_INTERVALS * self.sources.chain().snapshot_blocks()
-                + Height::from(NEAR_TIP_SLOTS);
+                + self.sources.chain().span(NEAR_TIP_SLOTS);
             let oldest = self.progress.height().saturating_sub(age);
             // A recent proof must not be lost to the wait for silent sources.
             let proven = self.validators.proven_balance_since(&address, oldest, Some(PATIENCE / 3));

@@ -191,6 +191,7 @@ impl Replica {
     }
 
     fn is_near_frontier(&self) -> bool {
-        self.frontier <= self.ledger.tip().height + Height::from(NEAR_TIP_SLOTS)
+        let height = self.ledger.tip().height;
+        self.frontier <= height + self.ledger.schedule().rules_at(height).span(NEAR_TIP_SLOTS.into())
     }
 }

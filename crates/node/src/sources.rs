@@ -86,7 +86,8 @@ impl Sources {
     /// Asks again and again for as long as the validator `is_lost`, and otherwise now and then, for it may be healthy on a false
     /// chain. Returns only if that must stop.
     pub(crate) async fn watch(&self, is_lost: impl AsyncFn() -> bool, tip: impl Fn() -> Slot) -> Halt {
-        let rounds = self.epochs.chain().activation_delay().div_ceil(4 * u64::from(POLL_SLOTS));
+        let rounds =
+            self.epochs.chain().activation_delay().div_ceil(self.epochs.chain().span(4 * POLL_SLOTS));
         let mut round = 0;
         loop {
             if (round == 0 || is_lost().await)
@@ -136,7 +137,7 @@ impl Sources {
     }
 
     fn interval(&self) -> Duration {
-        self.epochs.chain().slot_time() * POLL_SLOTS
+        self.epochs.chain().beat() * POLL_SLOTS
     }
 }
 

@@ -19,7 +19,7 @@ use crate::vigil::{Vigil, uptime};
 /// How far a watcher of events may fall behind before it is cut off.
 const MAX_UNREAD_EVENTS: usize = 256;
 
-/// A node is near the tip within this many slots, both of the highest that it knows to be final and of time.
+/// A node is near the tip within this many [beats](tidewater_chain::Rules::beat), both of the highest that it knows to be final and of time.
 pub const NEAR_TIP_SLOTS: u32 = 25;
 /// With so many notices unread, a backend fetches no more old blocks, which can come faster than a busy API takes them.
 const CONGESTED_NOTICES: usize = 256;

@@ -11,20 +11,27 @@ const GRACE_BLOCKS: Height = 32;
 
 /// A full block's register takes 480 kB.
 pub(crate) struct Registers {
-    span: Height,
+    chain: Arc<Chain>,
     held: Mutex<BTreeMap<Height, (Header, Arc<Register>)>>,
 }
 
 impl Registers {
-    pub(crate) fn new(chain: &Chain) -> Self {
-        Self { span: chain.replay_window() + GRACE_BLOCKS, held: Mutex::default() }
+    pub(crate) fn new(chain: Arc<Chain>) -> Self {
+        Self { chain, held: Mutex::default() }
+    }
+
+    /// How many are kept up to `tip`.
+    fn span(&self, tip: Height) -> Height {
+        let grace = self.chain.rules_at(tip).span(GRACE_BLOCKS);
+        self.chain.window_of(tip.saturating_sub(grace)).max(self.chain.window_of(tip)) + grace
     }
 
     /// Keeps the register of a final block, for as long as it is among the latest.
     pub(crate) fn keep(&self, header: &Header, register: &Arc<Register>) {
         let mut held = self.held.lock();
         held.insert(header.height, (*header, register.clone()));
-        while held.len() as Height > self.span {
+        let span = held.keys().next_back().map_or(0, |&tip| self.span(tip));
+        while held.len() as Height > span {
             held.pop_first();
         }
     }
@@ -44,8 +51,8 @@ mod tests {
     #[test]
     fn readers_of_old_blocks_do_not_push_out_the_latest() {
         let chain = TestChain::new(&[1]).chain;
-        let registers = Registers::new(&chain);
-        let (oldest, tip) = (1001, 1000 + registers.span);
+        let registers = Registers::new(chain.clone());
+        let (oldest, tip) = (1001, 1000 + registers.span(1000));
         for height in (900..=tip).chain(1..900) {
             let parent = Header { height: height - 1, ..Header::GENESIS };
             let block = Block::seal(&chain.id(), height, &parent, 1, Body::default());

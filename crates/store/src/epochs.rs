@@ -88,7 +88,7 @@ pub(crate) fn accounts_for(chain: &Chain, header: &Header) -> bool {
 pub(crate) fn may_lack_change(chain: &Chain, tip: &Header, unchecked: Height) -> bool {
     chain.epoch_after(tip.slot).is_none()
         && unchecked >= chain.epoch_at(tip.slot).first_height.max(1)
-        && chain.boundary_height_after(unchecked) >= tip.height
+        && chain.rules(tip.slot).boundary_height_after(unchecked) >= tip.height
 }
 
 /// Looks for such a change below a checkpoint at `tip`, down to the `base` of its last leap. Gives the height up to which blocks are

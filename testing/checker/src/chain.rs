@@ -145,9 +145,10 @@ impl Chain {
         let broken = |index, why| {
             findings.violate(Rule::MoneyAddsUp, format!("the transfer at {} {why}", place(index)))
         };
+        let expiries = height..=epochs.last_expiry(height);
         let pay = || {
             for (index, transfer) in transfers.iter().enumerate() {
-                ledger.apply(transfer, height, parameters).unwrap_or_else(|why| broken(index, why));
+                ledger.apply(transfer, &expiries, parameters).unwrap_or_else(|why| broken(index, why));
             }
             self.fees_paid = self.fees_paid.saturating_add(ledger.end_block(parameters));
         };

@@ -2,6 +2,7 @@
 
 use std::fs::File;
 use std::io::{BufReader, Read};
+use std::ops::RangeInclusive;
 use std::path::Path;
 use std::sync::LazyLock;
 
@@ -17,7 +18,6 @@ pub(crate) struct Ledger {
     pub supply: u64,
     /// What the transfers of the present block have paid so far.
     fees: u64,
-    replay_window: u64,
 }
 
 impl Ledger {
@@ -44,19 +44,19 @@ impl Ledger {
             "an opening balance is below the least"
         );
         ensure!(!balances.keys().any(is_free_for_all), "an opening account has small order");
-        Ok(Ledger { balances, supply: expected.supply.0, fees: 0, replay_window: epochs.replay_window })
+        Ok(Ledger { balances, supply: expected.supply.0, fees: 0 })
     }
 
     pub(crate) fn balance(&self, address: &Address) -> u64 {
         self.balances.get(address).copied().unwrap_or(0)
     }
 
-    /// Applies a transfer of the block at `height`, or says which rule it breaks. Signatures and repeats are
+    /// Applies a transfer of a block that may hold these `expiries`, or says which rule it breaks. Signatures and repeats are
     /// checked elsewhere, in bulk.
     pub(crate) fn apply(
         &mut self,
         transfer: &Transfer,
-        height: u64,
+        expiries: &RangeInclusive<u64>,
         rules: &Parameters,
     ) -> Result<(), &'static str> {
         let (amount, accounts) = (transfer.amount(), self.balances.len());
@@ -91,9 +91,9 @@ impl Ledger {
             && was_empty
             && self.balance(&receiver) > 0
             && rules.max_accounts.is_some_and(|most| self.balances.len() > most as usize);
-        match transfer.expires().checked_sub(height) {
-            None => Err("had expired"),
-            Some(left) if left >= self.replay_window => Err("was not yet valid"),
+        match transfer.expires() {
+            expires if expires < *expiries.start() => Err("had expired"),
+            expires if expires > *expiries.end() => Err("was not yet valid"),
             _ if amount == 0 => Err("moves nothing"),
             _ if is_free_for_all(&transfer.receiver()) => Err("pays an address of small order"),
             _ if parties.iter().any(|party| rules.former_issuers.contains(party)) => {
@@ -158,11 +158,10 @@ fn the_issuer_mints_and_burns_within_the_limits() {
     };
     // The supply after these transfers. Account 2 opens with all of it.
     let supply = |transfers: &[(u8, u8, u64)]| {
-        let mut ledger =
-            Ledger { balances: HashMap::from_iter([([2; 32], 50)]), supply: 50, fees: 0, replay_window: 4 };
+        let mut ledger = Ledger { balances: HashMap::from_iter([([2; 32], 50)]), supply: 50, fees: 0 };
         for &(sender, receiver, amount) in transfers {
             let bytes = [&[sender; 32][..], &[receiver; 32], &amount.to_le_bytes(), &[0; 88]].concat();
-            ledger.apply(&Transfer(bytes.try_into().unwrap()), 0, &rules)?;
+            ledger.apply(&Transfer(bytes.try_into().unwrap()), &(0..=3), &rules)?;
         }
         Ok(ledger.supply)
     };
@@ -181,8 +180,8 @@ fn from_protocol_3_the_fee_account_cannot_pass_on_its_place_beyond_the_cap() {
         let rules = Parameters { protocol, fee_account, max_accounts, ..Parameters::default() };
         let balances = HashMap::from_iter([([2; 32], 50), ([3; 32], 1)]);
         let bytes = [&[3; 32][..], &[receiver; 32], &1u64.to_le_bytes(), &[0; 88]].concat();
-        let mut ledger = Ledger { balances, supply: 51, fees: 0, replay_window: 4 };
-        ledger.apply(&Transfer(bytes.try_into().unwrap()), 0, &rules)
+        let mut ledger = Ledger { balances, supply: 51, fees: 0 };
+        ledger.apply(&Transfer(bytes.try_into().unwrap()), &(0..=3), &rules)
     };
     assert_eq!(sweep(3, 1, 4), Err("sweeps the fee account past the cap"));
     assert_eq!([sweep(2, 1, 4), sweep(3, 2, 4), sweep(3, 1, 2)], [Ok(()); 3]);

@@ -166,7 +166,7 @@ impl Timeline {
             periods,
             start_us: record.log.load_starts_us.iter().copied().min().unwrap_or(0),
             end_us: record.log.drained_us.first().copied().unwrap_or(0),
-            limit_us: u64::from(record.epochs.slot_ms.max(400)) * 5_000,
+            limit_us: record.epochs.known.iter().map(|it| it.parameters.slot_ms).fold(400, u64::max) * 5_000,
         }
     }
 

@@ -51,6 +51,7 @@ impl Cluster {
             parameters: Parameters {
                 relay_cap_percent: plan.relay_cap_percent,
                 least_balance: plan.least_balance,
+                slot_ms: plan.slot_ms,
                 replay_window: plan.replay_window,
                 start_ms: LAUNCH_MS.strict_sub_signed(plan.wall_clocks.late_launch_ms),
                 ..Parameters::default()

@@ -64,6 +64,7 @@ impl World<'_> {
                 Step::ReplaceKeys(id) => Change::ReplaceKeys { member: member(id), entry: entry() },
                 Step::SetStake(id, stake) => Change::SetStake { member: member(id), stake },
                 Step::BlockLimit(limit) => Change::Set(Parameter::BlockTransfers(limit)),
+                Step::SlotMs(slot_ms) => Change::Set(Parameter::SlotMs(slot_ms)),
             };
             let test = TestChain { chain: chain.clone(), allocations: Vec::new() };
             let protocol = Parameter::Protocol(self.plan.upgrades_to.max(self.plan.protocol));

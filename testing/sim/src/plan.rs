@@ -5,7 +5,7 @@
 
 use rand::Rng;
 use tidewater_archive::DEFAULT_RETAINED_BLOCKS;
-use tidewater_chain::{DEFAULT_REPLAY_WINDOW, Height, Stake, ValidatorId};
+use tidewater_chain::{DEFAULT_REPLAY_WINDOW, DEFAULT_SLOT_MS, Height, Stake, ValidatorId};
 use tidewater_scenario::lie::Lie;
 use tidewater_scenario::seed;
 use tidewater_validator::Tuning;
@@ -42,6 +42,8 @@ pub(super) struct Plan {
     pub(super) relay_cap_percent: Option<u32>,
     pub(super) least_balance: u64,
     pub(super) money: MoneyPlan,
+    /// The genesis's.
+    pub(super) slot_ms: u32,
     pub(super) replay_window: Height,
     /// The most blocks that a validator retains beyond the replay window. With `None` it retains as many as in service.
     pub(super) most_spare_blocks: Option<Height>,
@@ -101,6 +103,7 @@ impl Plan {
             relay_cap_percent: None,
             least_balance: 1,
             money: MoneyPlan::default(),
+            slot_ms: DEFAULT_SLOT_MS,
             replay_window: DEFAULT_REPLAY_WINDOW,
             most_spare_blocks: None,
             wall_clocks: WallClocks::default(),

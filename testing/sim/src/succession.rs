@@ -16,6 +16,7 @@ pub(super) enum Step {
     ReplaceKeys(ValidatorId),
     SetStake(ValidatorId, Stake),
     BlockLimit(u32),
+    SlotMs(u32),
 }
 
 /// The first time that any honest validator gets so far, on the way to an epoch.
@@ -118,7 +119,7 @@ impl Succession {
                         stakes.push(stake);
                     }
                     Step::SetStake(id, stake) => stakes[usize::from(id)] = stake,
-                    Step::BlockLimit(_) => {}
+                    Step::BlockLimit(_) | Step::SlotMs(_) => {}
                 }
             }
             epochs.push(stakes);

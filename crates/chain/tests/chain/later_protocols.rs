@@ -15,8 +15,18 @@ fn extension(name: &str) -> Parameter {
 
 /// A chain of one validator, which approves each of the `changes` whatever it says.
 fn input(protocol: u16, settings: &[Parameter], changes: &[&[Parameter]]) -> Input {
+    input_on(TestChain::new(&[1]).chain.genesis().parameters, protocol, settings, changes)
+}
+
+pub(crate) fn input_on(
+    parameters: Parameters,
+    protocol: u16,
+    settings: &[Parameter],
+    changes: &[&[Parameter]],
+) -> Input {
     let mut test = TestChain::new(&[1]);
-    let genesis = Genesis { protocol, settings: settings.to_vec(), ..test.chain.genesis().clone() };
+    let genesis =
+        Genesis { protocol, parameters, settings: settings.to_vec(), ..test.chain.genesis().clone() };
     let Ok(chain) = Chain::reopen(genesis.clone()) else { return (genesis, Vec::new()) };
     test.chain = chain.into();
     let proofs = changes.iter().map(|settings| {

@@ -18,6 +18,7 @@ mod registers;
 mod retirement;
 mod retirement_edges;
 mod schedule;
+mod slots;
 mod time;
 mod timeline;
 mod vectors;

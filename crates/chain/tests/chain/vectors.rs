@@ -277,7 +277,11 @@ fn the_published_vectors_are_what_the_code_makes() {
     let sections = [
         vectors(),
         money_vectors(),
-        vec![("later_protocols", later_protocols()), ("retirements", crate::retirement_edges::vectors())],
+        vec![
+            ("later_protocols", later_protocols()),
+            ("slot_changes", crate::slots::vectors()),
+            ("retirements", crate::retirement_edges::vectors()),
+        ],
     ]
     .concat();
     if std::env::var_os("UPDATE_VECTORS").is_some() {

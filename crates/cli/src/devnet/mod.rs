@@ -71,7 +71,7 @@ impl Devnet {
             self.money.settings(false, crate::money::default_max_accounts(0))?,
         )?;
         if let Some(blocks) = self.retain_blocks {
-            check_retention(chain.replay_window(), blocks).map_err(anyhow::Error::msg)?;
+            check_retention(chain.rules(0).replay_window, blocks).map_err(anyhow::Error::msg)?;
         }
         let count = chain.genesis_committee().size() as u16;
         let follower = folder.follower_address(count)?;

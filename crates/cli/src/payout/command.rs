@@ -10,6 +10,7 @@ use tidewater_client::{Client, Timing};
 
 use super::equal_payments::Restored;
 use super::journal::{Journal, ROWS_NAME};
+use super::periods::period_blocks;
 use super::plan::{Order, PayoutId, Plan};
 use super::signer::Signer;
 use super::{Run, checks, is_free, is_paid, is_signed, notes, results};
@@ -88,7 +89,8 @@ impl Payout {
         let client = self.connection.client()?;
         let timing = Timing::of(client.chain());
         // A transfer may live for a whole replay window.
-        let life = client.chain().latest_rules().time_of(client.chain().replay_window());
+        let life = client.chain().slot_time()
+            * client.chain().replay_window().max(period_blocks(client.chain())) as u32;
         let submit =
             self.timeout.map_or(timing.submit.max(life * 3 / 2), |it| Duration::from_secs(it.into()));
         let client = client.with_timing(Timing { submit, ..timing });
@@ -332,6 +334,7 @@ impl Payout {
 
 async fn new_plan(client: &Client, order: Order) -> Result<Plan> {
     let (begun, latest) = (client.current_height().await?, client.expiry().await?);
+    let latest = latest.min(begun + period_blocks(client.chain()));
     // Payouts that share a line and their periods must take turns. So files that begin together get different periods, most
     // likely, and one file gets later ones at each height.
     let spread = u64::from(order.rows.0[0]) % (latest.saturating_sub(begun) / 5 + 1);

@@ -1,6 +1,6 @@
 //! Why no row is paid twice, whatever steps a journal has lost, and however many copies of it run.
 //!
-//! The plan divides the chain into periods of one replay window, and every transfer of the payout expires at the end of one. So only
+//! The plan divides the chain into periods, and every transfer of the payout is signed within one and expires at its end. So only
 //! that period's blocks can hold it, and whoever signs a row for that period makes the same transfer, which the chain takes once.
 //! A run signs a row for a period only with proof that no earlier period has paid it. A wrong idea of the chain's height can
 //! only make it choose a period that is over, or wait.
@@ -8,7 +8,7 @@
 use std::time::Duration;
 
 use anyhow::{Result, ensure};
-use tidewater_chain::{Height, UnixMs};
+use tidewater_chain::{Chain, Height, UnixMs};
 use tidewater_node::wall_clock_ms;
 use tokio::time::{sleep, timeout};
 
@@ -21,6 +21,12 @@ use crate::output::note;
 /// Nothing is signed within so many blocks of a period's end, where it would expire on its way, or of its start, where a node
 /// that is behind would refuse it.
 const MARGIN_BLOCKS: Height = 8;
+
+/// A period's length, which is the genesis's replay window whatever the slot's time is now. Two runs must agree on it, though a
+/// node hides an epoch from one of them.
+pub(super) fn period_blocks(chain: &Chain) -> Height {
+    chain.rules(0).replay_window
+}
 
 pub(super) struct Periods {
     first_expiry: Height,
@@ -70,7 +76,18 @@ impl Periods {
 
 impl Run {
     pub(super) fn periods(&self) -> Periods {
-        Periods { first_expiry: self.plan.first_expiry, length: self.client.chain().replay_window() }
+        Periods { first_expiry: self.plan.first_expiry, length: period_blocks(self.client.chain()) }
+    }
+
+    /// A period's opening, or later if the replay window has become shorter than a period.
+    fn opening(&self, expires: Height) -> Height {
+        let (periods, window) = (self.periods(), self.client.chain().window_of(expires));
+        let earliest = expires.saturating_sub(window) + periods.margin().min(window / 8);
+        periods.opening(expires).max(if window < periods.length && expires != periods.first_expiry {
+            earliest
+        } else {
+            0
+        })
     }
 
     /// Gives the last height with which the unpaid rows may be signed now. No row may be undecided.
@@ -85,10 +102,10 @@ impl Run {
             let ends = periods.ends_between(self.searched.get(), expires);
             // Such a payment may be in the margin too.
             let reached = if self.heeds_equal_payments() { self.searched.get() } else { height };
-            if ends.is_empty() && reached >= periods.opening(expires) {
+            if ends.is_empty() && reached >= self.opening(expires) {
                 return Ok(expires);
             }
-            let before = std::mem::replace(&mut backlog, periods.opening(expires) - self.searched.get());
+            let before = std::mem::replace(&mut backlog, self.opening(expires) - self.searched.get());
             setbacks += usize::from(backlog >= before);
             ensure!(
                 setbacks < ROUNDS,
@@ -96,7 +113,7 @@ impl Run {
                  record of cannot catch up; use a faster link, or name a nearer node with --api"
             );
             let by_proofs = setbacks > 0 || self.needs_few_proofs(ends.len());
-            self.search_periods(&ends, periods.opening(expires), by_proofs).await?;
+            self.search_periods(&ends, self.opening(expires), by_proofs).await?;
         }
     }
 
@@ -167,7 +184,7 @@ impl Run {
         // Earlier leaders may have put the chain's time ahead.
         let made = proof.header.time.unix_ms.min(proof.header.time.leader_ms);
         let (chain, now) = (self.client.chain(), wall_clock_ms());
-        let is_recent = self.periods().is_in_margin(made, now, chain.slot_time());
+        let is_recent = self.periods().is_in_margin(made, now, chain.rules_at(height + 1).slot_time());
         if !is_recent {
             note(&format!(
                 "warning: block {height} is dated {}, and this machine's clock reads {}, so the nodes may be hiding later \
@@ -176,10 +193,8 @@ impl Run {
                 date(now)
             ));
         }
-        let is_in_margin = answer.is_some_and(|(then, asked)| {
-            let blocks_since = asked.elapsed().div_duration_f64(chain.slot_time()) as Height;
-            then.saturating_add(blocks_since) <= last
-        });
+        let is_in_margin = answer
+            .is_some_and(|(then, asked)| then.saturating_add(chain.blocks_in(then, asked.elapsed())) <= last);
         let is_new = is_in_margin && is_recent && made >= since;
         if is_new {
             note(&format!(

@@ -27,6 +27,7 @@ const LIFETIME: Duration = Duration::from_secs(7 * 86_400);
   tidewater propose --admit di.json=15 > proposal.json
   tidewater propose --remove cy --stake bo=30 > proposal.json
   tidewater propose --replace ana=ana-new.json > proposal.json
+  tidewater propose --slot-ms 200 > proposal.json
   tidewater propose --protocol 3 > proposal.json")]
 pub(crate) struct Propose {
     /// Admit a validator: the entry that it has published, and its stake
@@ -44,6 +45,10 @@ pub(crate) struct Propose {
     /// Set the most transfers that a block may hold, from 250 to 100,000
     #[arg(long, value_name = "N")]
     block_transfers: Option<u32>,
+    /// Set the time from one block to the next, within a factor of four of the genesis's. Unless --block-transfers is given, the
+    /// block limit changes with it, so that a second holds as many transfers. It needs protocol 3
+    #[arg(long, value_name = "MS")]
+    slot_ms: Option<u32>,
     /// Move the chain to this version of the protocol. Upgrade every client, follower and validator first
     #[arg(long, value_name = "VERSION")]
     protocol: Option<u16>,
@@ -73,7 +78,7 @@ impl Propose {
         let height = client.height().await?;
         client.sync_epochs().await?;
         let (chain, epoch) = (client.chain(), client.chain().latest_epoch());
-        let expires = self.expires.unwrap_or(height + epoch.rules.slots_in(LIFETIME));
+        let expires = self.expires.unwrap_or(height + chain.blocks_in(height, LIFETIME));
         ensure!(expires > height, "the chain is at height {height} already; give a later --expires, or none");
         let cap = crate::money::default_max_accounts(chain.genesis().accounts.count as usize);
         let proposal = Proposal { previous: epoch.hash, expires, changes: self.changes(epoch, cap)? };
@@ -97,7 +102,11 @@ impl Propose {
         for (name, stake) in stakes.chain(self.remove.iter().map(|name| (name, 0))) {
             changes.push(Change::SetStake { member: find(committee, name)?, stake });
         }
-        changes.extend(self.block_transfers.map(Parameter::BlockTransfers).map(Change::Set));
+        ensure!(self.slot_ms != Some(rules.slot_ms), "the chain has slots of {} ms already", rules.slot_ms);
+        let scaled =
+            self.slot_ms.map(|it| rules.block_transfers_at(it)).filter(|&it| it != rules.block_transfers);
+        changes.extend(self.slot_ms.map(Parameter::SlotMs).map(Change::Set));
+        changes.extend(self.block_transfers.or(scaled).map(Parameter::BlockTransfers).map(Change::Set));
         let issuer =
             self.issuer.as_ref().map(|path| files::read_json(path, "an issuer's consent")).transpose()?;
         let needs_cap = money.max_accounts.is_none() && (issuer.is_some() || self.least_balance.is_some());

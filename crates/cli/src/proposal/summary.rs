@@ -68,7 +68,7 @@ impl fmt::Display for Summary {
     }
 }
 
-fn describe(change: &Change, Preview { present, coming, money, .. }: &Preview, epoch: &Epoch) -> String {
+fn describe(change: &Change, Preview { present, coming, money, rules }: &Preview, epoch: &Epoch) -> String {
     let (now, show) = (epoch.rules, |units: u64| shown(units, money.currency));
     let member = |number: MemberNumber| {
         let id = present.validator_of(number).expect("the proposal has been checked");
@@ -101,6 +101,10 @@ fn describe(change: &Change, Preview { present, coming, money, .. }: &Preview, e
         Change::Set(Parameter::BlockTransfers(limit)) => format!(
             "Change the block limit from {} to {limit} transfers. Every validator must be able to carry that many in a slot.",
             now.block_transfers
+        ),
+        Change::Set(Parameter::SlotMs(slot_ms)) => format!(
+            "Change the slot's time from {} to {slot_ms} ms, and the replay window from {} to {} blocks. Heights then pass at another pace, so a last height that is far off comes at another time.",
+            now.slot_ms, now.replay_window, rules.replay_window
         ),
         Change::Set(Parameter::Fee(fee)) => {
             format!("Change the fee on each transfer from {} to {}.", show(epoch.money.fee), show(fee))

@@ -54,7 +54,7 @@ async fn download(sources: Arc<Sources>, height: Height, outcome: watch::Sender<
             }
             tokio::select! {
                 () = outcome.closed() => return,
-                _ = frontier.wait_for(|it| it.height > sources.progress.height() + MOST_LAG) => return,
+                _ = frontier.wait_for(|it| it.height > sources.progress.height() + sources.chain().span(MOST_LAG)) => return,
                 () = sleep(sources.timing.request) => {}
             }
         }

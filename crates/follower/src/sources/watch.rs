@@ -58,7 +58,7 @@ async fn listen(sources: &Sources, source: &Source) -> Result<(), Fault> {
         advance(sources, source, height, &proof).await?;
         source.on_height(height, status.healthy || height > status.height);
         // A source that began far back could keep us checking old proofs for hours.
-        if height + u64::from(NEAR_TIP_SLOTS) < sources.frontier().height {
+        if height + sources.chain().span(NEAR_TIP_SLOTS) < sources.frontier().height {
             break;
         }
         yield_now().await;

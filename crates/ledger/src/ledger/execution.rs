@@ -7,7 +7,9 @@
 use std::ops::ControlFlow;
 use std::sync::Arc;
 
-use tidewater_chain::{AccountNumber, Address, MAX_NUMBERING_AGE, Payment, Transfer, TransferId, prefetch};
+use tidewater_chain::{
+    AccountNumber, Address, Height, MAX_NUMBERING_AGE, Payment, Transfer, TransferId, prefetch,
+};
 
 use super::{Ledger, accounts_of};
 use crate::draft::{Changes, Party};
@@ -78,7 +80,7 @@ impl Ledger {
             return (0..ids.len()).try_for_each(|place| on_rejected(place, Rejection::Stale));
         }
         draft.reserve(ids.len());
-        let is_strict = draft.is_strict;
+        let terms = (draft.is_strict, draft.last_expiry);
         let (own, below) = draft.layers(self.tip.height);
         let mut leads = [Lead::default(); (2 * AHEAD + 1).next_power_of_two()];
         let (ring, at) =
@@ -101,7 +103,7 @@ impl Ledger {
             if let Some(place) = at(step, 2 * AHEAD)
                 && let Err(rejection) = self.pay(
                     (own, below),
-                    is_strict,
+                    terms,
                     &leads[place % ring],
                     &ids[place],
                     &transfers[place].payment,
@@ -191,7 +193,7 @@ impl Ledger {
     fn pay(
         &self,
         (own, below): (&mut Changes, &[Arc<Changes>]),
-        is_strict: bool,
+        (is_strict, last_expiry): (bool, Height),
         &Lead { guesses, hashes, id_hash }: &Lead,
         id: &TransferId,
         payment: &Payment,
@@ -203,7 +205,10 @@ impl Ledger {
             return Err(Rejection::UnsafeReceiver);
         }
         let (id, expires) = (fingerprint(id), payment.expires);
-        if expires.checked_sub(own.height).ok_or(Rejection::Expired)? >= self.replay_window {
+        if expires < own.height {
+            return Err(Rejection::Expired);
+        }
+        if expires > last_expiry {
             return Err(Rejection::TooEarly);
         }
         if self.replay.contains(id_hash, id, expires)

@@ -95,7 +95,7 @@ impl Attendance {
     /// A certificate has only the first votes to come, so one that is far away is known by those that it sends here.
     pub(super) fn on_votes(&self, voters: impl IntoIterator<Item = ValidatorId>, now: Instant) {
         for id in voters {
-            let at = self.records.lock().votes.date(now, self.chain.slot_time());
+            let at = self.records.lock().votes.date(now, self.chain.beat());
             self.records()[usize::from(id)].on_vote(at);
         }
     }
@@ -106,7 +106,7 @@ impl Attendance {
 
     pub(super) fn on_certified(&self, certificate: &Certificate, now: Instant) {
         let (slot, at) =
-            (certificate.claim.slot(), self.records.lock().certificates.date(now, self.chain.slot_time()));
+            (certificate.claim.slot(), self.records.lock().certificates.date(now, self.chain.beat()));
         let (committee, mut records) = (self.chain.committee(slot), self.records());
         for id in certificate.parts().flat_map(|(_, sum)| committee.ids_of(&sum.signers)) {
             let record = &mut records[usize::from(id)];

@@ -159,7 +159,8 @@ impl Disk for Holdings<'_> {
             let of_log = archive.room(first, chain.slot_time());
             self.room = of_log.map(|it| Room { held: it.held + self.samples.bytes(), ..it });
             self.room.into_iter().for_each(|room| archive.note_room(room));
-            self.retained_bytes = archive.bytes_from(archive.height().saturating_sub(retention.blocks));
+            let retained = chain.retained(retention.blocks, archive.height());
+            self.retained_bytes = archive.bytes_from(archive.height().saturating_sub(retained));
             self.measured = Some((first, Instant::now()));
         }
         !self.node.retention.wants_room(self.room)

@@ -111,12 +111,12 @@ pub(super) fn check_health(
             Code::CatchingUp,
             format!("it cannot tell yet whether epoch {epoch}, of its `trusted_hash`, has begun"),
         ))
-    } else if !status.serving || behind > NEAR_TIP_SLOTS.into() {
+    } else if !status.serving || behind > chain.span(NEAR_TIP_SLOTS) {
         Err(explain(
             Code::CatchingUp,
             format!("it hears {heard}% of the stake, and is at least {behind} slots behind"),
         ))
-    } else if quiet > chain.slot_time() * NEAR_TIP_SLOTS
+    } else if quiet > chain.beat() * NEAR_TIP_SLOTS
         || status.stall.is_some()
         || !committee.reaches(status.heard_stake, quorum::CERTIFICATE)
     {

@@ -62,7 +62,7 @@ impl Service {
         if query.min_height.is_some() {
             return false;
         }
-        let need = self.freshness.lock().on_read(uptime(), self.chain.slot_time());
+        let need = self.freshness.lock().on_read(uptime(), self.chain.beat());
         if need == Need::Renewal {
             let node = self.clone();
             tokio::spawn(async move { node.barrier(BarrierQuery::default()).await });

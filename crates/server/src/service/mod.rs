@@ -70,7 +70,7 @@ impl Service {
         backend: Arc<dyn Backend>,
     ) -> Self {
         let (chain, metrics) = (verifier.chain.clone(), progress.metrics.clone());
-        let (block_reads, registers) = (Gate::new(MAX_BLOCK_READS, 1), Registers::new(&chain));
+        let (block_reads, registers) = (Gate::new(MAX_BLOCK_READS, 1), Registers::new(chain.clone()));
         Self {
             chain,
             verifier,
@@ -149,7 +149,7 @@ impl Service {
     /// Whether it is far behind or its disk hangs, and the block at `height` may be among those that it knows to be final elsewhere.
     pub(crate) async fn may_pass_on(&self, height: Height) -> bool {
         let (tip, known) = (self.height(), self.backend.highest_final().await);
-        (self.reading.has_stopped() || known > tip + Height::from(NEAR_TIP_SLOTS))
+        (self.reading.has_stopped() || known > tip + self.chain.span(NEAR_TIP_SLOTS))
             && (tip + 1..=known).contains(&height)
     }
 

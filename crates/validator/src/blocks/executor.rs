@@ -63,7 +63,7 @@ impl Executor {
 
     /// Whether we are so far behind finality that we stop serving, and only catch up.
     pub(super) fn is_behind(&self, cx: &Context, votor: &Votor) -> bool {
-        self.trails_by_over(cx, BEHIND_SLOTS, votor)
+        self.trails_by_over(cx, cx.rules().span(BEHIND_SLOTS), votor)
     }
 
     /// Whether finality is over so many `slots` beyond all that we have executed of the chain. The tip would be no measure:
@@ -75,7 +75,7 @@ impl Executor {
 
     /// `window` is the one that is ready.
     pub(super) fn move_to(&mut self, cx: &Context, window: Window) {
-        let kept_from = cx.chain.timeline().back(window.first(), KEPT_SLOTS);
+        let kept_from = cx.chain.timeline().back(window.first(), cx.rules().span(KEPT_SLOTS));
         self.incoming.retain(|&slot, _| slot > cx.tip_slot && slot >= kept_from);
     }
 }

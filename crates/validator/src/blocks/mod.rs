@@ -127,7 +127,11 @@ impl Blocks {
     /// To be called whenever a certificate or a final block may have moved the chain's head.
     pub(crate) fn follow_head(&mut self, cx: &Context, votor: &Votor) {
         // One who is closing a gap keeps the slices that come meanwhile, or it would have to fetch those blocks too.
-        self.receiver.move_to(cx, votor.ready_window(), self.executor.trails_by_over(cx, KEPT_SLOTS, votor));
+        self.receiver.move_to(
+            cx,
+            votor.ready_window(),
+            self.executor.trails_by_over(cx, cx.rules().span(KEPT_SLOTS), votor),
+        );
         self.executor.move_to(cx, votor.ready_window());
         self.previous.take_if(|(slot, _)| *slot <= cx.tip_slot);
     }

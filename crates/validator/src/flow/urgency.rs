@@ -6,11 +6,11 @@
 
 use std::time::Duration;
 
-use tidewater_chain::{Block, DEFAULT_REPLAY_WINDOW, Height, SLOTS_PER_WINDOW, Transfer};
+use tidewater_chain::{Block, DEFAULT_REPLAY_WINDOW, Height, Rules, SLOTS_PER_WINDOW, Transfer};
 
 use crate::Time;
 
-/// A transfer with no more blocks than this to live is urgent. That is enough for blocks to double up to the default limit
+/// A transfer with no more beats than this to live is urgent. That is enough for blocks to double up to the default limit
 /// beside two windows of censors.
 const URGENT_BLOCKS: Height = 24;
 
@@ -35,19 +35,19 @@ pub(crate) struct Urgency {
 
 impl Urgency {
     /// Counts a transfer at the final `height`.
-    pub(crate) fn note(&mut self, height: Height, transfer: &Transfer) {
-        let is_urgent = (height + 1..=height + URGENT_BLOCKS).contains(&transfer.payment.expires);
+    pub(crate) fn note(&mut self, rules: &Rules, height: Height, transfer: &Transfer) {
+        let is_urgent = (height + 1..=height + rules.span(URGENT_BLOCKS)).contains(&transfer.payment.expires);
         self.lead = if is_urgent { (self.lead + 1).min(2 * MAJORITY) } else { self.lead.saturating_sub(1) };
     }
 
     /// Counts enough of a final block's transfers to turn the verdict.
-    pub(super) fn sample(&mut self, block: &Block) {
+    pub(super) fn sample(&mut self, rules: &Rules, block: &Block) {
         block
             .body()
             .transfers()
             .iter()
             .take(2 * MAJORITY)
-            .for_each(|it| self.note(block.header().height - 1, it));
+            .for_each(|it| self.note(rules, block.header().height - 1, it));
     }
 
     pub(crate) fn is_urgent(&self) -> bool {

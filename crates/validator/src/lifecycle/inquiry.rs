@@ -80,7 +80,9 @@ impl Inquiry {
     pub(super) fn advance(&mut self, cx: &mut Context, view: View) -> bool {
         let (height, committee) = (view.ledger().tip().height, view.committee());
         let doubted = *self.height.get_or_insert(height);
-        if cx.chain.epoch_after(self.since).is_some() || height > cx.chain.boundary_height_after(doubted) {
+        if cx.chain.epoch_after(self.since).is_some()
+            || height > cx.chain.rules(self.since).boundary_height_after(doubted)
+        {
             return true;
         }
         let stake = self.agreeing_stake(committee);

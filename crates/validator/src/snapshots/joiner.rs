@@ -229,7 +229,7 @@ impl Joiner {
 /// signed, for it would first have to fetch and hold every header down to those.
 fn longest_walk(cx: &Context, tip: Height) -> Height {
     let is_retired = cx.is_retired(cx.chain.timeline().next(cx.tip_slot));
-    let worth = if is_retired { 0 } else { tip.min(cx.tuning.retained_blocks) };
+    let worth = if is_retired { 0 } else { tip.min(cx.chain.retained(cx.tuning.retained_blocks, tip)) };
     worth.max(cx.chain.snapshot_blocks())
 }
 

@@ -101,7 +101,7 @@ impl Snapshots {
     /// To be called whenever the ledger has a new tip.
     pub(crate) fn on_tip(&mut self, cx: &mut Context, ledger: &Ledger) {
         let height = ledger.tip().height;
-        let is_due = height.is_multiple_of(cx.chain.snapshot_blocks());
+        let is_due = height.is_multiple_of(cx.chain.rules_at(height).snapshot_blocks());
         if !is_due || height < self.best_height() {
             return;
         }

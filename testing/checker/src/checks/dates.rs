@@ -13,13 +13,13 @@ const SKEW_MS: u64 = 1_000;
 pub(super) fn check(case: &Case) {
     let Case { record, findings, .. } = case;
     let (epochs, seen) = (&record.epochs, case.witness.seen());
-    let Epochs { slot_ms, start_ms, .. } = *epochs;
+    let Epochs { start_ms, .. } = *epochs;
     let (mut least_delay_ms, mut most_ahead_ms) = (None::<u64>, 0);
     for (parent, header) in case.chain.headers.iter().zip(&case.chain.headers[1..]) {
         let Header { height, time, .. } = *header;
         let dating = Dating {
             protocol: epochs.at(header.slot).parameters.protocol,
-            slot_ms: slot_ms.into(),
+            slot_ms: epochs.at(header.slot).parameters.slot_ms,
             start_ms,
         };
         let parent = (parent.slot, parent.time);

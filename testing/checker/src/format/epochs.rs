@@ -49,8 +49,6 @@ impl ChangeProof {
 
 pub(crate) struct Epochs {
     pub chain: Hash,
-    pub slot_ms: u32,
-    pub replay_window: u64,
     pub start_ms: u64,
     pub accounts: Accounts,
     /// By number, from the genesis's.
@@ -62,7 +60,10 @@ pub(crate) struct Epochs {
 impl Epochs {
     pub(crate) fn from_genesis(json: &[u8]) -> Result<Epochs> {
         let genesis: Genesis = serde_json::from_slice(json)?;
+        let slot_ms = u64::from(genesis.parameters.slot_ms);
         let parameters = Parameters {
+            slot_ms,
+            first: (slot_ms, slot_ms * genesis.parameters.replay_window),
             protocol: genesis.protocol(),
             block_transfers: genesis.block_transfers(),
             least_balance: genesis.parameters.least_balance.0,
@@ -87,8 +88,6 @@ impl Epochs {
         };
         Ok(Epochs {
             chain,
-            slot_ms: genesis.parameters.slot_ms,
-            replay_window: genesis.parameters.replay_window,
             start_ms: genesis.parameters.start_ms,
             accounts: genesis.accounts,
             known: vec![first],
@@ -107,6 +106,15 @@ impl Epochs {
 
     pub(crate) fn number_at_height(&self, height: u64) -> usize {
         self.known.partition_point(|epoch| epoch.first_height <= height) - 1
+    }
+
+    /// The highest `expires` that the block at `height` may hold.
+    pub(crate) fn last_expiry(&self, height: u64) -> u64 {
+        let reach = |number: usize| {
+            let last = self.known.get(number + 1).map_or(height, |next| height.min(next.first_height - 1));
+            last + self.known[number].parameters.replay_window() - 1
+        };
+        (0..=self.number_at_height(height)).map(reach).max().unwrap_or(0)
     }
 
     pub(crate) fn committee(&self, slot: u64) -> &Committee {
@@ -129,10 +137,12 @@ impl Epochs {
 
     /// The height of the boundary block that a reconfiguration block at `height` fixes.
     pub(crate) fn boundary_after(&self, height: u64) -> Option<u64> {
-        let interval = (self.replay_window / 4 * 2).clamp(4, 128);
-        height
-            .checked_next_multiple_of(interval)?
-            .checked_add((4 * self.replay_window).next_multiple_of(interval))
+        let (first, now) = (&self.known[0].parameters, &self.known[self.number_at_height(height)].parameters);
+        let beat_ms = first.slot_ms.max(if first.protocol >= 3 { (first.first.1 / 256).min(400) } else { 0 });
+        let (window, volume) = (now.replay_window(), (first.replay_window() / 4).clamp(1, 64));
+        let wanted = (window / 4 * 2).min(128 * beat_ms.max(now.slot_ms) / now.slot_ms);
+        let interval = (wanted - wanted % volume).max(4_u64.next_multiple_of(volume));
+        height.checked_next_multiple_of(interval)?.checked_add((4 * window).next_multiple_of(interval))
     }
 
     /// Checks `proof`, and adds its epoch if that is new.

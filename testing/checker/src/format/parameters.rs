@@ -24,6 +24,7 @@ pub(super) enum Setting {
     Currency { code: String, decimals: u8 },
     Proofs(u16),
     Extension { name: String, value: String },
+    SlotMs(u32),
 }
 
 impl Setting {
@@ -45,6 +46,7 @@ impl Setting {
                 tagged(9, &Vec::from_iter(code.bytes().chain([0; 8]).take(8).chain([*decimals])))
             }
             Setting::Proofs(version) => tagged(10, &version.to_le_bytes()),
+            Setting::SlotMs(slot_ms) => tagged(12, &slot_ms.to_le_bytes()),
             Setting::Extension { name, value } => {
                 tagged(11, &[name, value].map(|it| list(it.len(), it.as_bytes())).concat())
             }
@@ -62,6 +64,9 @@ impl Setting {
 pub(crate) struct Parameters {
     pub protocol: u16,
     pub block_transfers: u32,
+    pub slot_ms: u64,
+    /// The genesis's `slot_ms`, and its replay window in milliseconds.
+    pub first: (u64, u64),
     pub least_balance: u64,
     pub fee: u64,
     pub fee_account: Option<Address>,
@@ -74,6 +79,10 @@ pub(crate) struct Parameters {
 }
 
 impl Parameters {
+    pub(crate) fn replay_window(&self) -> u64 {
+        self.first.1 / self.slot_ms
+    }
+
     /// Applies the settings of the genesis, or of a proposal. For that, `previous` is the chain id and the hash that it follows.
     pub(super) fn with<'a>(
         &self,
@@ -86,6 +95,14 @@ impl Parameters {
             match *setting {
                 Setting::Protocol(version) => next.protocol = version,
                 Setting::BlockTransfers(limit) => next.block_transfers = limit,
+                Setting::SlotMs(slot_ms) => {
+                    let (slot_ms, (first_ms, window_ms)) = (u64::from(slot_ms), self.first);
+                    ensure!(previous.is_some() && self.protocol >= 3, "FixedSlot");
+                    let is_near = 4 * slot_ms >= first_ms && slot_ms <= 4 * first_ms;
+                    let has_window = (4 * slot_ms..=4_096 * slot_ms).contains(&window_ms);
+                    ensure!((50..=60_000).contains(&slot_ms) && is_near && has_window, "SlotTime");
+                    next.slot_ms = slot_ms;
+                }
                 Setting::Fee(fee) => next.fee = fee.0,
                 Setting::FeeAccount(account) => next.fee_account = Some(account.0),
                 Setting::MaxFee(fee) => is_allowed &= next.max_fee.replace(fee.0).is_none(),

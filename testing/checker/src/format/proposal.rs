@@ -122,6 +122,9 @@ impl Proposal {
         ensure!(next.committee.total_stake() < 1 << 53, "Stake");
         next.parameters =
             epoch.parameters.with(settings.into_iter(), Some((&epoch.committee.chain, &epoch.hash)))?;
+        if next.parameters.replay_window() != epoch.parameters.replay_window() {
+            next.committee.id = hash;
+        }
         Ok(next)
     }
 }

@@ -151,6 +151,30 @@ fn later_protocols_are_read_while_their_version_of_proofs_is_known() {
     }
 }
 
+#[test]
+fn changes_of_the_slots_time_and_the_spans_that_follow() {
+    for case in cases(&load().0["slot_changes"]) {
+        let input = &case["input"];
+        let mut epochs = Epochs::from_genesis(input["genesis"].to_string().as_bytes()).unwrap();
+        let read = input["proofs"].as_array().unwrap().iter().try_for_each(|it| epochs.extend(&parse(it)));
+        assert_eq!(
+            read.err().map(|it| it.to_string()).as_deref(),
+            case["error"].as_str(),
+            "{}",
+            case["name"]
+        );
+        for (epoch, expected) in epochs.known.iter().zip(case["result"].as_array().into_iter().flatten()) {
+            assert_eq!(Hex(epoch.committee.id), parse(&expected["committee_id"]));
+            for [height, last_expiry, _, boundary, _] in parse::<Vec<[u64; 5]>>(&expected["spans"]) {
+                assert_eq!(
+                    (epochs.last_expiry(height), epochs.boundary_after(height)),
+                    (last_expiry, Some(boundary))
+                );
+            }
+        }
+    }
+}
+
 /// The checker judges a finished run, in which each committee's certificates were good in their time.
 #[test]
 fn roots_of_history_and_paths_to_them() {

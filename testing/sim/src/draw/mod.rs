@@ -23,6 +23,7 @@ use crate::money::MoneyPlan;
 use crate::network::Weather;
 use crate::plan::{Blunder, MAX_VALIDATORS, Plan};
 use crate::source::{Source, Trick};
+use crate::succession::Step;
 use crate::wall_clocks::{DAY_MS, Jump, LAUNCH_MS, WallClocks};
 use crate::{MS, SECOND, pick};
 
@@ -79,10 +80,16 @@ pub(crate) const HAUNTED_SEEDS: Range<u64> = 9_000_000..10_000_000;
 /// begin on that seed's protocol, and upgrade.
 pub(crate) const PROTOCOL_3_SEEDS: Range<u64> = 3_000_000_000..4_000_000_000;
 
+/// Each of these has the plan of the seed that is this range's start lower, on protocol 3 and with slots of 200 ms. If its
+/// committee changes, so does the slot's time, and half begin with the usual one.
+const SLOT_SEEDS: Range<u64> = PROTOCOL_3_SEEDS.end..5_000_000_000;
+
 impl Plan {
     /// Each choice has a random stream of its own, so that a new one leaves the plans of most seeds as they were.
     pub(crate) fn draw(seed: u64) -> Self {
-        if PROTOCOL_3_SEEDS.contains(&seed) {
+        if SLOT_SEEDS.contains(&seed) {
+            return Self::draw_with_other_slots(seed);
+        } else if PROTOCOL_3_SEEDS.contains(&seed) {
             return Self::draw_for_protocol_3(seed);
         } else if MANGLE_SEEDS.contains(&seed) {
             return Self::draw_mangled(seed);
@@ -114,6 +121,23 @@ impl Plan {
         let plan = Self::draw(seed - PROTOCOL_3_SEEDS.start);
         let upgrades = plan.succession.is_some() && seed::rng(seed, "protocol", 0).random();
         Self { seed, protocol: if upgrades { plan.protocol } else { 3 }, upgrades_to: 3, ..plan }
+    }
+
+    fn draw_with_other_slots(seed: u64) -> Self {
+        let mut plan = Self { seed, protocol: 3, upgrades_to: 3, ..Self::draw(seed - SLOT_SEEDS.start) };
+        let rng = &mut seed::rng(seed, "slots", 0);
+        if plan.succession.is_none() || rng.random() {
+            (plan.slot_ms, plan.replay_window) = (200, 2 * plan.replay_window);
+        }
+        let mut slot_ms = plan.slot_ms;
+        for steps in plan.succession.iter_mut().flat_map(|it| &mut it.changes) {
+            slot_ms = pick(
+                rng,
+                &Vec::from_iter([100, 200, 200, 300, 400, 400].into_iter().filter(|&it| it != slot_ms)),
+            );
+            steps.push(Step::SlotMs(slot_ms));
+        }
+        plan
     }
 
     /// All but the protocol. A test that pins a seed keeps its leaders so.

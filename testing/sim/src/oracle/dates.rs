@@ -20,7 +20,6 @@ pub(super) struct Dates<'a> {
     plan: &'a Plan,
     /// That of the last final block.
     time: UnixMs,
-    step_ms: u64,
     /// Whether the first block was dated far ahead, and the time has not come back yet.
     has_false_start: bool,
     /// When honest leaders with right clocks closed their blocks.
@@ -29,8 +28,7 @@ pub(super) struct Dates<'a> {
 
 impl<'a> Dates<'a> {
     pub(super) fn new(plan: &'a Plan, parameters: &Parameters) -> Self {
-        let step_ms = 2 * u64::from(parameters.slot_ms);
-        Self { plan, time: parameters.start_ms, step_ms, has_false_start: false, closed_at: BTreeMap::new() }
+        Self { plan, time: parameters.start_ms, has_false_start: false, closed_at: BTreeMap::new() }
     }
 
     pub(super) fn on_closed(&mut self, now: Micros, leader: ValidatorId, block: BlockId) {
@@ -44,9 +42,10 @@ impl<'a> Dates<'a> {
         &mut self,
         now: Micros,
         id: BlockId,
-        header: &Header,
+        (header, slot_ms): (&Header, u32),
         paths: &mut Paths,
     ) -> Verdict {
+        let step_ms = 2 * u64::from(slot_ms);
         if header.height == 1 {
             self.has_false_start = header.time.unix_ms > true_time(now) + FAR_MS;
         }
@@ -63,7 +62,7 @@ impl<'a> Dates<'a> {
                 "time",
                 "it goes back from {before} in {header:?}"
             );
-        } else if time > before + self.step_ms {
+        } else if time > before + step_ms {
             paths.reach("time: leapt");
             let is_past = time <= true_time(now) + slack_ms;
             require!(
@@ -72,7 +71,7 @@ impl<'a> Dates<'a> {
                 "it leaps to the future in {header:?}"
             );
         } else if let Some(&closed_at) = self.closed_at.get(&id) {
-            let due = true_time(closed_at).clamp(before, before + self.step_ms);
+            let due = true_time(closed_at).clamp(before, before + step_ms);
             require!(time.abs_diff(due) <= slack_ms, "time", "it should be {due} in {header:?}");
         }
         if time > true_time(now) + slack_ms {

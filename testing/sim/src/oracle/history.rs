@@ -25,7 +25,6 @@ pub(super) struct History {
     issued: BTreeMap<TransferId, Transfer>,
     paid_at: BTreeMap<TransferId, Height>,
     epochs: Arc<Chain>,
-    replay_window: Height,
 }
 
 impl History {
@@ -38,8 +37,16 @@ impl History {
             issued: BTreeMap::new(),
             paid_at: BTreeMap::new(),
             epochs: cluster.chain.clone(),
-            replay_window: cluster.chain.replay_window(),
         }
+    }
+
+    /// The highest `expires` that the block at `height`, or any before it, may hold. Each epoch's window lasts as long as the first's.
+    fn last_expiry(&self, height: Height) -> Height {
+        let first = self.epochs.genesis().parameters;
+        let window =
+            |at| first.replay_window * u64::from(first.slot_ms) / u64::from(self.epochs.rules_at(at).slot_ms);
+        let boundaries = self.epochs.epochs().skip(1).map(|it| it.first_height - 1).filter(|&it| it < height);
+        boundaries.chain([height]).map(|at| at + window(at) - 1).max().expect("there is one")
     }
 
     pub(super) fn height(&self) -> Height {
@@ -104,7 +111,7 @@ impl History {
         let payment = &transfer.payment;
         require!(self.issued.get(id) == Some(transfer), "money", "no client signed {transfer:?}");
         require!(self.paid_at.insert(*id, height).is_none(), "money", "{id} is paid twice");
-        let timely = (height..height + self.replay_window).contains(&payment.expires);
+        let timely = (height..=self.last_expiry(height)).contains(&payment.expires);
         require!(timely, "money", "{payment:?} is paid at height {height}");
         require!(!payment.receiver.has_small_order(), "money", "{payment:?} is anyone's to take");
         let (parties, amount) = ([payment.sender, payment.receiver], payment.amount);
@@ -161,7 +168,7 @@ impl History {
                 !settled_by(height) && payment.amount > 0 && !payment.receiver.has_small_order()
             }
             Admission::Settled { height: by } => by <= height && settled_by(by),
-            Admission::TooEarly => payment.expires > height + self.replay_window,
+            Admission::TooEarly => payment.expires > self.last_expiry(height + 1),
             Admission::ZeroAmount => payment.amount == 0,
             Admission::UnsafeReceiver => payment.receiver.has_small_order(),
             Admission::Declined(_) => self.epochs.money_at(0).max_accounts.is_some(),

@@ -410,7 +410,12 @@ impl<'a> Oracle<'a> {
         let proofs = &mut self.proofs[header.height as usize - 1];
         proofs.extend((!proofs.contains(proof)).then(|| proof.clone()));
         if is_news {
-            self.dates.on_final(now, block.id(), header, &mut self.paths)?;
+            self.dates.on_final(
+                now,
+                block.id(),
+                (header, self.cluster.chain.rules(header.slot).slot_ms),
+                &mut self.paths,
+            )?;
         }
         self.progress.on_final(now, id, header, is_news)?;
         self.orders.on_final(id, block, self.progress.steady_for(id))
