@@ -64,7 +64,12 @@ export function kindOf({ transfers, root, register }: Header): "ordinary" | "rec
   return root !== ZERO ? "suffix" : register !== ZERO ? "reconfiguration" : "ordinary";
 }
 
-export type EpochParameters = Readonly<{ protocol: number; block_transfers: number; slot_ms: number; replay_window: number }>;
+export type EpochParameters = Readonly<{
+  protocol: number;
+  block_transfers: number;
+  slot_ms: number;
+  replay_window: number;
+}>;
 
 /** A run of blocks with one committee and one set of parameters. */
 export interface Epoch {

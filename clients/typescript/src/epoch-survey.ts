@@ -35,7 +35,7 @@ export class EpochSurvey {
   /** Twice in the time that a change takes, and from the boundary on of one that retires the present committee. */
   #isDue(): boolean {
     if (!this.#last) return true;
-    const { chain, present } = this.epochs;
+    const { present } = this.epochs;
     const isOverdue = present.epoch !== present.begun;
     const blocksLeft = present.isRetiring ? (isOverdue ? 0 : present.blocksLeftAt(this.#last.height)) : Infinity;
     const boundaryMs = Math.max(blocksLeft * present.begun.parameters.slot_ms, this.validators.options.patienceMs);

@@ -87,10 +87,11 @@ function committeeAfter({ changes }: Proposal, present: Committee, id: Hash, isR
 }
 
 function parametersAfter({ genesis }: Chain, settings: Parameter[], present: EpochParameters): EpochParameters {
-  const { protocol, block_transfers: limit, slot_ms } = settings.reduce<EpochParameters>(
-    (sum, it) => ({ ...sum, ...it }),
-    present,
-  );
+  const {
+    protocol,
+    block_transfers: limit,
+    slot_ms,
+  } = settings.reduce<EpochParameters>((sum, it) => ({ ...sum, ...it }), present);
   if (settings.some((it) => "slot_ms" in it)) {
     ensure(present.protocol >= 3, "FixedSlot", "the slot's time can be set from protocol 3 on");
     ensure(allowsSlot(genesis, slot_ms), "SlotTime", `this chain cannot have slots of ${slot_ms} ms`);

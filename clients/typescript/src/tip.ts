@@ -256,7 +256,10 @@ export class Tip {
 
   /** The age at `nowMs` of the block at `height`, which is at most the floor, if it is current by its date. */
   #datedAgeMs(height: number, nowMs: number): number | undefined {
-    const [ageMs, belowMs] = [nowMs - (this.#header?.time.unix_ms ?? Infinity), msBetween(this.chain, height, this.floor)];
+    const [ageMs, belowMs] = [
+      nowMs - (this.#header?.time.unix_ms ?? Infinity),
+      msBetween(this.chain, height, this.floor),
+    ];
     return Math.abs(ageMs) + belowMs <= CURRENT_SLOTS * this.#beatMs ? Math.max(0, ageMs + belowMs) : undefined;
   }
 

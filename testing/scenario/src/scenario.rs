@@ -7,7 +7,10 @@ use std::path::{Path, PathBuf};
 use anyhow::{Context, Result, ensure};
 use serde::{Deserialize, Serialize};
 use tidewater_archive::{DEFAULT_RETAINED_BLOCKS, check_retention};
-use tidewater_chain::{DEFAULT_BLOCK_LIMIT, DEFAULT_REPLAY_WINDOW, MAX_VALIDATORS, PROTOCOL, PROTOCOLS};
+use tidewater_chain::{
+    DEFAULT_BLOCK_LIMIT, DEFAULT_REPLAY_WINDOW, MAX_VALIDATORS, PROTOCOL, PROTOCOLS, Parameters,
+    chooses_slot_time,
+};
 
 use crate::expect::Bounds;
 use crate::fault::{Timed, Who};
@@ -93,6 +96,8 @@ pub struct Scenario {
     pub lie: Option<Lie>,
     /// How often the committee changes during the load.
     pub committee_changes: u16,
+    /// The slot's time that each change of committee sets, as far as the list goes.
+    pub slot_changes_ms: Vec<u32>,
     /// What each transfer pays to the fee account.
     pub fee: u64,
     /// How much each change of committee raises the fee by.
@@ -151,6 +156,7 @@ impl Default for Scenario {
             byzantine_percent: 0.0,
             lie: None,
             committee_changes: 0,
+            slot_changes_ms: Vec::new(),
             fee: 0,
             fee_step: 0,
             issuer: None,
@@ -269,7 +275,22 @@ impl Scenario {
         self.steps().iter().map(|step| step.seconds).sum()
     }
 
+    /// The slot's time after so many changes.
+    pub fn slot_ms_in(&self, epoch: usize) -> u32 {
+        self.slot_changes_ms.iter().take(epoch).next_back().copied().unwrap_or(self.slot_ms)
+    }
+
+    /// The fewest blocks that the replay window has in any epoch.
+    fn least_replay_window(&self) -> u64 {
+        let longest_ms = self.slot_changes_ms.iter().fold(self.slot_ms, |most, &it| most.max(it));
+        self.replay_window * u64::from(self.slot_ms) / u64::from(longest_ms.max(1))
+    }
+
     fn check(&self) -> Result<()> {
+        ensure!(
+            self.slot_changes_ms.len() <= self.committee_changes.into(),
+            "slot_changes_ms has more entries than there are changes"
+        );
         self.profile.check()?;
         self.groups.iter().flat_map(|it| &it.machine).chain(&self.machine).try_for_each(Weakness::check)?;
         ensure!(PROTOCOLS.contains(&self.protocol), "protocol must be from 1 to {PROTOCOL}");
@@ -375,7 +396,7 @@ pub struct Flags {
     /// How it lies [default: a mix]
     #[arg(long, value_name = "NAME")]
     pub lie: Option<Lie>,
-    /// The time from one block to the next [default: 400]
+    /// The time from one block to the next. The replay window and the block limit follow, as in `tidewater genesis` [default: 400]
     #[arg(long, value_name = "MS")]
     pub slot_ms: Option<u32>,
     /// The most transfers that a block may hold, from 250 to 100,000 [default: 24000]
@@ -419,9 +440,20 @@ impl Flags {
             fee: self.fee.unwrap_or(file.fee),
             ..file
         };
+        if self.slot_ms.is_some() && chooses_slot_time(scenario.protocol) {
+            let (usual, fitting) = (Parameters::default(), Parameters::with_slot(scenario.slot_ms));
+            if scenario.replay_window == usual.replay_window {
+                scenario.expiry_blocks = scenario.expiry_blocks * fitting.replay_window / usual.replay_window;
+                scenario.replay_window = fitting.replay_window;
+            }
+            if self.block_transfers.is_none() && scenario.block_transfers == usual.block_transfers {
+                scenario.block_transfers = fitting.block_transfers;
+            }
+        }
         if scenario.committee_changes > 0 {
             scenario.replay_window = fitting_replay_window(&scenario)?;
-            scenario.expiry_blocks = scenario.expiry_blocks.min(scenario.replay_window.saturating_sub(1));
+            scenario.expiry_blocks =
+                scenario.expiry_blocks.min(scenario.least_replay_window().saturating_sub(1));
         }
         scenario.check()?;
         Ok(scenario)

@@ -31,11 +31,13 @@ pub(super) fn period_blocks(chain: &Chain) -> Height {
 pub(super) struct Periods {
     first_expiry: Height,
     length: Height,
+    /// By the genesis too.
+    longest_margin: Height,
 }
 
 impl Periods {
     pub(super) fn margin(&self) -> Height {
-        MARGIN_BLOCKS.min(self.length / 8)
+        self.longest_margin.min(self.length / 8)
     }
 
     /// The end of the first period that ends above `height`.
@@ -76,7 +78,12 @@ impl Periods {
 
 impl Run {
     pub(super) fn periods(&self) -> Periods {
-        Periods { first_expiry: self.plan.first_expiry, length: period_blocks(self.client.chain()) }
+        let (chain, first_expiry) = (self.client.chain(), self.plan.first_expiry);
+        Periods {
+            first_expiry,
+            length: period_blocks(chain),
+            longest_margin: chain.rules(0).span(MARGIN_BLOCKS),
+        }
     }
 
     /// A period's opening, or later if the replay window has become shorter than a period.
@@ -209,7 +216,7 @@ impl Run {
 #[test]
 fn no_block_can_hold_transfers_of_two_periods_and_earlier_periods_are_searched_whole() {
     for (length, first_expiry) in [(4, 3), (32, 1000), (256, 150)] {
-        let periods = Periods { first_expiry, length };
+        let periods = Periods { first_expiry, length, longest_margin: MARGIN_BLOCKS };
         for height in 0..2000 {
             let expires = periods.expiry_at(height);
             assert!(expires > height + periods.margin() && (expires - first_expiry).is_multiple_of(length));

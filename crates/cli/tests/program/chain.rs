@@ -49,7 +49,9 @@ impl Chain {
         folder.ok("keygen account shop.key");
         folder.write("balances.csv", format!("{},500000", folder.ok("address shop.key")));
         // With their true times, no two runs make the same blocks.
-        let slot = if options.contains("--slot-ms") { "" } else { "--slot-ms 100" };
+        let usual = [("--slot-ms", 100), ("--replay-window", 256), ("--block-transfers", 24_000)];
+        let unset = usual.iter().filter(|it| !options.contains(it.0));
+        let slot = String::from_iter(unset.map(|(option, value)| format!("{option} {value} ")));
         let terms = format!("{slot} --start-ms {} {options}", tidewater_node::wall_clock_ms());
         folder.ok(&format!("genesis --name harbour {terms} --balances balances.csv {entries}"));
         chain.each(chain.all(), "cp genesis.json accounts.bin v#");

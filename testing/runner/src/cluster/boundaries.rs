@@ -57,7 +57,7 @@ async fn await_release(api: Api, id: ValidatorId, due: Sender<Due>) {
 
 /// The boundary block is due a slot's time after each block that is still to come before it.
 async fn time_faults(api: Api, plan: Arc<Plan>, number: usize, due: Sender<Due>) {
-    let (faults, slot_s) = (&plan.changes[number].faults, f64::from(plan.scenario.slot_ms) / 1e3);
+    let (faults, slot_s) = (&plan.changes[number].faults, f64::from(plan.scenario.slot_ms_in(number)) / 1e3);
     let Some(first) = faults.first() else { return };
     let mut left_s = 0.0;
     for validator in plan.advisers(number).into_iter().cycle() {

@@ -84,6 +84,8 @@ impl<'a> Office<'a> {
         changes.extend(
             (plan.scenario.fee_step > 0).then(|| format!("--fee={}", plan.scenario.fee_in(self.number + 1))),
         );
+        let [before, after] = [0, 1].map(|it| plan.scenario.slot_ms_in(self.number + it));
+        changes.extend((after != before).then(|| format!("--slot-ms={after}")));
         files::write(
             &self.dir.join(PROPOSAL_FILE),
             self.command("propose", &Vec::from_iter(changes.iter().map(String::as_str))).await?,

@@ -11,3 +11,4 @@ mod readers;
 mod refusals;
 mod renewal;
 mod retired;
+mod slots;
