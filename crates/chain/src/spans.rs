@@ -121,8 +121,8 @@ impl MoneySchedule {
         self.windows_near(expires).map(count).max().expect("every height has an epoch")
     }
 
-    /// How many blocks up to `tip` a node keeps that is set to retain so many `beats`. They last as long whatever the slot's time,
-    /// and hold as many replay windows.
+    /// How many blocks up to `tip` a node keeps that is set to retain so many `beats`. A shorter slot does not shorten them. They
+    /// are never fewer than that number, and hold as many replay windows as they did, up to the two that a follower needs.
     pub fn retained(&self, beats: Height, tip: Height) -> Height {
         let launch = self.rules_at(0).launch;
         let (mut left_ms, mut blocks) = (beats.saturating_mul(launch.beat_ms.into()), 0);
@@ -132,7 +132,7 @@ impl MoneySchedule {
             left_ms = left_ms.saturating_sub(kept.saturating_mul(rules.slot_ms.into()));
             blocks = kept.saturating_add(blocks);
         }
-        blocks.max((beats / launch.replay_window).min(2) * self.window_of(tip))
+        blocks.max(beats).max((beats / launch.replay_window).min(2) * self.window_of(tip))
     }
 
     /// The heights up to `height` of each epoch whose replay window may reach so far, with that window.

@@ -50,7 +50,10 @@ fn the_slot_is_halved_and_then_made_longer_and_no_payment_is_lost_or_repeated() 
         let receipt = folder.json(&funded);
         assert!(String::from_utf8_lossy(&folder.run(&unfunded).stderr).contains("expired"));
         chain.votes_in(epoch, 0..3);
-        assert_eq!(folder.json(&funded)["height"], receipt["height"]);
+        assert_eq!(
+            folder.json(&format!("{funded} --receipt again{epoch}.json"))["height"],
+            receipt["height"]
+        );
         assert!(receipt["height"].as_u64() <= Some(boundary + 20) && receipt["height"].is_u64(), "{receipt}");
     };
     let payouts = std::thread::scope(|scope| {
