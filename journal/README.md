@@ -58,6 +58,7 @@ A page called *attacked* tells of an attempt to break a design, and is listed af
 - [Judging epochs and fees from outside](judging-epochs.md): how the checker and the lab follow a change, and what they found
 - [Handing the archive over](handing-over.md): who keeps old shares, what lies about epochs found, and where each schedule is tested
 - [The frame of protocol 3](protocol-3.md): one `Rules` for each epoch, a version of proofs, and who is ready
+- [The slot's time as a parameter](slot-time.md): a replay window that changes, and what keeps its length in time
 - [Changing the committee on real processes](changing-the-committee.md): the commands, links that follow epochs, and what playing the operator found
 - [One door for every block](the-one-door.md): what ties a retired committee's blocks to the present, on each way into a validator
 - [The one door, attacked](the-one-door-attacked.md): three ways to keep a validator from knowing of a retirement, and what held

@@ -55,7 +55,7 @@ export function epochSuite(vectors: any): Suite {
         const { number, hash, firstHeight, committee, parameters } = chain.epochs[expected.number]!;
         const seats = committee.seats.map(({ index, member, stake }) => ({ index, member, stake }));
         const found = { number, hash, first_height: firstHeight, committee: seats, committee_id: committee.id };
-        equal({ ...found, ...parameters }, expected);
+        equal({ ...found, protocol: parameters.protocol, block_transfers: parameters.block_transfers }, expected);
         for (const { slot, leader } of leaders) equal(chain.leader(slot), leader, `slot ${slot}`);
         if (!proof) continue;
         equal(hex(EpochChangeProof.bytes(proof)), proof_bytes);

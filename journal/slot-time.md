@@ -1,0 +1,33 @@
+# The slot's time as a parameter
+
+**The problem.** Slots of 200 ms take about 100 ms off a merchant's wait, but only a genesis could choose them, and every span that is counted in blocks then halved: a transfer lived 30 s, and a day of retention was twelve hours.
+
+## The replay window
+
+| option | verdict |
+|---|---|
+| Keep it in blocks | No format changes, but 102 s become 51, and so do the delay of a change and every offline signer's time |
+| The window of the epoch in which a transfer expires | A longer one would reach back into blocks that were final before it was announced |
+| The window of the block's own epoch | When it shrinks, a pending transfer becomes too early again, and the blocks that may hold it have a gap |
+| **A block may hold what any earlier block could** | Chosen. `last_expiry` never falls, so each transfer has one run of blocks, and that depends on no later epoch |
+
+The window is not a parameter of its own. It follows from the slot, so nobody can forget it, and memory stays as it was if the block limit follows too, which `propose` sees to.
+
+**A false `expired` was the danger.** A reader checks the blocks of an unknown epoch with the latest committee that it knows. With the same members it would pass a proof over 256 blocks where 512 could hold the transfer. To refuse unknown epochs would not have reached clients of 0.3.0.
+So a new window gives the committee a new id, and no reader can check a block without it. Reading for that found two places that worked out the lowest block before they had proven the highest: TypeScript's audit, and Rust's search of whole blocks for a batch. Both now do it afterwards.
+
+## Payouts
+
+Periods that follow the window were the first design. A run may take its place in the chain from its journal, while its nodes hide a change. It would then sign for another period's end than a second copy, and both could be paid.
+So periods keep the genesis's length in blocks, and so does their margin. The price: at 200 ms they last 51 s, and under a longer slot than the genesis's a run waits for the part of each period that the window reaches.
+
+## The other spans
+
+They are stated in beats of 400 ms. The tests on real processes have slots of 100 ms and small windows, and would have become four times as slow. A flag for tests was one way out. Instead a genesis's beat is a 256th of its replay window, between its slot and 400 ms: a chain that asks for short spans gets them all.
+Chains that began under protocol 1 or 2 have their slot as their beat, so nothing changes for them until they set another.
+
+| follows the beat | stays in slots or blocks, and why |
+|---|---|
+| snapshots, the delay of a change, retention, a transfer's life, `BEHIND_SLOTS`, `KEPT_SLOTS`, `NEAR_TIP_SLOTS`, `URGENT_BLOCKS`, the registers' grace, polls of sources, clients' patience, and four waits of `Timing` | The fence and the 64 slots beyond finality bound how far votes and liars' windows can reach, and a shorter fence is only a gain. Volumes are numbered by height, which is why a slot stays within a factor of four of the genesis's |
+
+**A wrong guess.** Retention first kept exactly its length in time, so a longer slot kept fewer blocks than `retain_blocks` says. That breaks a promise, and the simulator said so in 11 of its first 60 seeds with changes. It is now never fewer.
