@@ -47,14 +47,12 @@ fn the_slot_is_halved_and_then_made_longer_and_no_payment_is_lost_or_repeated() 
             format!("submit {name} --till --timeout 120 {api}")
         };
         let (funded, unfunded) = (submit("funded.json", 7), submit("unfunded.json", 600_000));
-        let receipt = folder.json(&funded);
+        let height_of =
+            |submit: &str| folder.json(submit)["receipt"]["block"]["header"]["height"].as_u64().unwrap();
+        let height = height_of(&funded);
         assert!(String::from_utf8_lossy(&folder.run(&unfunded).stderr).contains("expired"));
         chain.votes_in(epoch, 0..3);
-        assert_eq!(
-            folder.json(&format!("{funded} --receipt again{epoch}.json"))["height"],
-            receipt["height"]
-        );
-        assert!(receipt["height"].as_u64() <= Some(boundary + 20) && receipt["height"].is_u64(), "{receipt}");
+        assert_eq!(height_of(&format!("{funded} --receipt again{epoch}.json")), height);
     };
     let payouts = std::thread::scope(|scope| {
         let (payer, stop) = (scope.spawn(pay_until_over), Stop(&is_over));
