@@ -31,3 +31,5 @@ Chains that began under protocol 1 or 2 have their slot as their beat, so nothin
 | snapshots, the delay of a change, retention, a transfer's life, `BEHIND_SLOTS`, `KEPT_SLOTS`, `NEAR_TIP_SLOTS`, `URGENT_BLOCKS`, the registers' grace, polls of sources, clients' patience, and four waits of `Timing` | The fence and the 64 slots beyond finality bound how far votes and liars' windows can reach, and a shorter fence is only a gain. Volumes are numbered by height, which is why a slot stays within a factor of four of the genesis's |
 
 **A wrong guess.** Retention first kept exactly its length in time, so a longer slot kept fewer blocks than `retain_blocks` says. That breaks a promise, and the simulator said so in 11 of its first 60 seeds with changes. It is now never fewer.
+
+Two more of those seeds never ended an epoch: all newcomers had synced from a snapshot, and the leavers were switched off before anyone had the tree of history. Seed 3003001058 does the same with no change of slot, so in the new range leavers wait if another change follows.
