@@ -78,6 +78,8 @@ export interface Epoch {
   readonly hash: Hash;
   readonly firstHeight: number;
   readonly committee: Committee;
+  /** The hash of the last epoch up to here that changed a key or a stake. */
+  readonly membersSince: Hash;
   readonly parameters: EpochParameters;
   readonly money: Money;
   readonly proof?: EpochChangeProof;
@@ -129,7 +131,7 @@ export class Chain {
     const { slot_ms, replay_window } = this.genesis.parameters;
     const parameters = { protocol: this.genesis.protocol, block_transfers: limit, slot_ms, replay_window };
     this.#epochs = [
-      { number: 0, hash: this.id, firstHeight: 0, committee, parameters, money: firstMoney(this.genesis) },
+      { number: 0, hash: this.id, firstHeight: 0, committee, membersSince: this.id, parameters, money: firstMoney(this.genesis) },
     ];
     this.totalStake = committee.totalStake;
     if (checkedId === undefined) this.#checkGenesis();

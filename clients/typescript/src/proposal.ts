@@ -51,7 +51,7 @@ function checkKeys(chain: Chain, epoch: Epoch, entries: Entry[]): void {
   }
 }
 
-function committeeAfter({ changes }: Proposal, present: Committee, id: Hash, isRenamed: boolean): Committee {
+function committeeAfter({ changes }: Proposal, present: Committee, id: Hash): Committee {
   // A map keeps its order, which is that of member numbers.
   const byMember = new Map(present.seats.map((seat) => [seat.member, seat]));
   const unused = { ...present.unused, freed: [...present.unused.freed] };
@@ -77,7 +77,7 @@ function committeeAfter({ changes }: Proposal, present: Committee, id: Hash, isR
   ensure(seats.length > 0, "Members", "a committee needs at least one member");
   const isSame =
     seats.length === present.seats.length && seats.every((it) => present.seat(it.index)?.stake === it.stake);
-  if (isSame && !isRenamed) return present;
+  if (isSame) return present;
   const kept = new Set(seats.map(({ index }) => index));
   const gone = present.seats.map(({ index }) => index).filter((index) => !kept.has(index));
   unused.freed.push(...gone.sort((a, b) => a - b));
@@ -119,7 +119,7 @@ export function applyProposal(
   epoch: Epoch,
   proposal: Proposal,
   id: Hash,
-): Pick<Epoch, "committee" | "parameters" | "money"> {
+): Pick<Epoch, "committee" | "membersSince" | "parameters" | "money"> {
   ensure(proposal.previous === epoch.hash, "WrongEpoch", `the proposal does not follow epoch ${epoch.number}`);
   const fits = proposal.changes.length > 0 && Proposal.bytes(proposal).length <= MAX_PROPOSAL_BYTES;
   ensure(fits, "Size", "a proposal must hold at least one change, and at most 131,072 bytes");
@@ -127,13 +127,15 @@ export function applyProposal(
   checkConflicts(proposal, epoch.committee);
   checkKeys(chain, epoch, entriesOf(proposal));
   const settings = proposal.changes.flatMap((change) => ("set" in change ? change.set : []));
-  const { replay_window } = epoch.parameters;
-  const isRenamed = settings.some((it) => "slot_ms" in it && windowFor(chain.genesis, it.slot_ms) !== replay_window);
-  const committee = committeeAfter(proposal, epoch.committee, id, isRenamed);
+  const seated = committeeAfter(proposal, epoch.committee, id);
   const parameters = parametersAfter(chain, settings, epoch.parameters);
+  const keepsMembers = seated === epoch.committee;
+  const needsId = keepsMembers && parameters.replay_window !== epoch.parameters.replay_window;
+  const committee = needsId ? new Committee(id, seated.seats, seated.unused, seated) : seated;
+  const membersSince = keepsMembers ? epoch.membersSince : id;
   checkCurrency(epoch.money, settings, "Money");
   if (isKnown(parameters.protocol)) checkMoneySettings(chain, proposal.previous, settings, epoch.money);
-  return { committee, parameters, money: moneyAfter(epoch.money, settings) };
+  return { committee, membersSince, parameters, money: moneyAfter(epoch.money, settings) };
 }
 
 export function checkApprovals(chain: Chain, approved: ApprovedProposal, present: Committee, coming: Committee): void {

@@ -39,7 +39,7 @@ const verdicts = new WeakMap<Committee, Map<Committee, boolean>>();
 
 /** Whether the certificates of the committee of `epoch` prove no block once `present` has begun. */
 export const isRetiredBy = (epoch: Epoch, present: Epoch): boolean =>
-  epoch.number < present.number && epoch.committee.id !== present.committee.id;
+  epoch.number < present.number && epoch.membersSince !== present.membersSince;
 
 /** Whether they then need no honest vote, and so vouch neither for a date nor for a snapshot. */
 export function isOverturnedBy(epoch: Epoch, present: Epoch): boolean {

@@ -4,6 +4,7 @@ import { bytesToHex as hex, hexToBytes } from "@noble/hashes/utils.js";
 import { Input } from "../src/codec.js";
 import { EpochChangeProof } from "../src/formats.js";
 import { Chain, extendChain } from "../src/index.js";
+import { isRetiredBy } from "../src/retirement.js";
 import { blocksIn, boundaryAfter, firstHeightFor, lastExpiry } from "../src/spans.js";
 import { cases, equal, type Suite } from "./expect.js";
 
@@ -15,8 +16,9 @@ export function protocolSuite(vectors: any): Suite {
       cases(vectors.slot_changes, ({ genesis, proofs }) => {
         const chain = new Chain(genesis);
         for (const proof of proofs) extendChain(chain, proof);
-        return chain.epochs.map(({ committee, firstHeight, parameters: { replay_window: window } }) => ({
+        return chain.epochs.map(({ committee, firstHeight, parameters: { replay_window: window } }, number) => ({
           committee_id: committee.id,
+          retires: isRetiredBy(chain.epochs[0]!, chain.epochs[number]!),
           replay_window: window,
           spans: [0, 1, window >> 1, window - 1, window, 2 * window]
             .map((after) => firstHeight + after)

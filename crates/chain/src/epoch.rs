@@ -39,6 +39,8 @@ pub struct Epoch {
     pub proof: Option<Arc<EpochChangeProof>>,
     /// The largest block limit up to here.
     pub(crate) largest_limit: u32,
+    /// The hash of the last epoch up to here that changed a key or a stake, or the chain's id.
+    pub(crate) members_since: Hash,
 }
 
 impl Epoch {
@@ -321,6 +323,7 @@ impl Epochs {
             rules: Rules::of_genesis(genesis),
             money: Arc::new(money),
             proof: None,
+            members_since: chain_id,
             largest_limit: genesis.parameters.block_transfers,
         })
     }
@@ -492,10 +495,10 @@ impl Chain {
             false => approved.check(self, before)?,
         };
         let first_height = boundary_height.checked_add(1).filter(|_| boundary_height >= before.first_height);
+        let keeps_members =
+            approved.proposal.entries().next().is_none() && preview.coming == *before.committee;
         // A reader who lacks a new replay window must not be able to check blocks, or it would take too few for a proof of expiry.
-        let is_same = approved.proposal.entries().next().is_none()
-            && preview.coming == *before.committee
-            && preview.rules.replay_window == before.rules.replay_window;
+        let is_same = keeps_members && preview.rules.replay_window == before.rules.replay_window;
         Ok(Epoch {
             number,
             hash,
@@ -507,6 +510,7 @@ impl Chain {
             },
             rules: preview.rules,
             money: Arc::new(preview.money),
+            members_since: if keeps_members { before.members_since } else { hash },
             largest_limit: before.largest_limit.max(preview.rules.block_transfers),
             proof: Some(Arc::new(proof)),
         })

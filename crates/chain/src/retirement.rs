@@ -79,7 +79,7 @@ impl Chain {
 
     /// Whether they have once `present` has begun.
     pub fn is_retired_by(&self, epoch: &Epoch, present: &Epoch) -> bool {
-        epoch.number < present.number && epoch.committee.id() != present.committee.id()
+        epoch.number < present.number && epoch.members_since != present.members_since
     }
 
     /// Whether they then need no honest vote, and so vouch neither for a date nor for a snapshot.

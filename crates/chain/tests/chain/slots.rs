@@ -65,7 +65,8 @@ pub(crate) fn vectors() -> Value {
             };
             let spans =
                 [0, 1, window / 2, window - 1, window, 2 * window].map(|after| span(it.first_height + after));
-            json!({ "committee_id": it.committee.id(), "replay_window": window, "spans": spans })
+            let retires = chain.is_retired_by(chain.epoch_at(0), it);
+            json!({ "committee_id": it.committee.id(), "retires": retires, "replay_window": window, "spans": spans })
         };
         json!({ "name": name, "valid": true, "result": Vec::from_iter(chain.epochs().map(epoch)), "input": input })
     };
@@ -120,6 +121,7 @@ fn a_reader_who_lacks_a_new_replay_window_can_check_no_block_under_it() {
     let finality = test.finality(header.id(&test.chain.id()));
     assert!(finality.verify(&*test.chain).is_ok());
     assert_eq!(finality.verify(&test.chain.at_genesis()), Err(ProofError::UnknownEpoch));
+    assert!(!test.chain.is_retired_by(test.chain.epoch_at(0), epoch), "earlier receipts need no renewal");
 }
 
 #[test]
