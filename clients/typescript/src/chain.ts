@@ -131,7 +131,15 @@ export class Chain {
     const { slot_ms, replay_window } = this.genesis.parameters;
     const parameters = { protocol: this.genesis.protocol, block_transfers: limit, slot_ms, replay_window };
     this.#epochs = [
-      { number: 0, hash: this.id, firstHeight: 0, committee, membersSince: this.id, parameters, money: firstMoney(this.genesis) },
+      {
+        number: 0,
+        hash: this.id,
+        firstHeight: 0,
+        committee,
+        membersSince: this.id,
+        parameters,
+        money: firstMoney(this.genesis),
+      },
     ];
     this.totalStake = committee.totalStake;
     if (checkedId === undefined) this.#checkGenesis();
