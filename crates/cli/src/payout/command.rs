@@ -10,8 +10,7 @@ use tidewater_client::{Client, Timing};
 
 use super::equal_payments::Restored;
 use super::journal::{Journal, ROWS_NAME};
-use super::periods::period_blocks;
-use super::plan::{Order, PayoutId, Plan};
+use super::plan::{Order, PayoutId, Plan, period_blocks};
 use super::signer::Signer;
 use super::{Run, checks, is_free, is_paid, is_signed, notes, results};
 use crate::block_on;

@@ -220,7 +220,7 @@ impl Journal {
         let latest = self.states.iter().map(expiry).max().unwrap_or_default();
         let recorded = self.disowned.max(self.searched);
         // The last period may have begun before the replay window that `chain` knows of.
-        let before_period = latest.saturating_sub(super::periods::period_blocks(chain));
+        let before_period = latest.saturating_sub(super::plan::period_blocks(chain));
         before_period.min(chain.first_height_for(latest) - 1).max(self.plan.searched(chain)).max(recorded)
     }
 

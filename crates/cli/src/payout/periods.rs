@@ -8,12 +8,13 @@
 use std::time::Duration;
 
 use anyhow::{Result, ensure};
-use tidewater_chain::{Chain, Height, UnixMs};
+use tidewater_chain::{Height, UnixMs};
 use tidewater_node::wall_clock_ms;
 use tokio::time::{sleep, timeout};
 
 use super::freshness::Challenge;
 use super::journal::State;
+use super::plan::period_blocks;
 use super::{ROUNDS, Run, is_free};
 use crate::dates::date;
 use crate::output::note;
@@ -21,12 +22,6 @@ use crate::output::note;
 /// Nothing is signed within so many blocks of a period's end, where it would expire on its way, or of its start, where a node
 /// that is behind would refuse it.
 const MARGIN_BLOCKS: Height = 8;
-
-/// A period's length, which is the genesis's replay window whatever the slot's time is now. Two runs must agree on it, though a
-/// node hides an epoch from one of them.
-pub(super) fn period_blocks(chain: &Chain) -> Height {
-    chain.rules(0).replay_window
-}
 
 pub(super) struct Periods {
     first_expiry: Height,

@@ -135,6 +135,12 @@ impl Plan {
     }
 }
 
+/// A period's length, which is the genesis's replay window whatever the slot's time is now. Two runs must agree on it, though a
+/// node hides an epoch from one of them.
+pub(super) fn period_blocks(chain: &Chain) -> Height {
+    chain.rules(0).replay_window
+}
+
 pub(super) fn encode(value: &impl BorshSerialize) -> Vec<u8> {
     borsh::to_vec(value).expect("writing to memory cannot fail")
 }
