@@ -90,7 +90,7 @@ impl Pool {
                 Job::Snapshot(work) => {
                     let chain = verifier.chain();
                     let mut pace =
-                        Pace::new(Instant::now(), chain.latest_rules().time_of(chain.snapshot_blocks()));
+                        Pace::new(Instant::now(), chain.present_rules().time_of(chain.snapshot_blocks()));
                     Outcome::Snapshot(work.run_paced(verifier, &mut || pace.rest()))
                 }
                 job => job.run(verifier),
