@@ -640,7 +640,7 @@ The first 47 are numbered by their harm, worst first. Those that are still open 
 - [429. A core dump had the secret keys](bugs/bug-429-keys-in-core-dumps.md)
 - [430. With a large routing table, one dead peer stopped a validator's sending](bugs/bug-430-large-routing-table.md)
 - [431. If offloaded sends vanished, blocks stopped, and all said "Healthy"](bugs/bug-431-offloaded-runs-vanish.md)
-- [432. One slow path fills the socket for all peers](bugs/bug-432-slow-path-fills-the-socket.md): open
+- [432. One slow path fills the socket for all peers](bugs/bug-432-slow-path-fills-the-socket.md)
 - [433. A start among 1,200 slow names ran out of files](bugs/bug-433-slow-names-took-all-files.md)
 - [434. A follower passed transfers to itself, and stayed healthy](bugs/bug-434-follower-relayed-to-itself.md)
 - [435. A validator tried only the first address of a name](bugs/bug-435-only-the-first-address.md)

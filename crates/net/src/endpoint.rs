@@ -200,6 +200,17 @@ impl Endpoint {
         if settled { SETTLED_TICK } else { TICK }
     }
 
+    /// Probes every peer, to learn which are [late](Self::is_late).
+    pub(crate) fn sound(&self, now: Duration, outbox: &mut Outbox) {
+        let mut step = self.step(now, outbox);
+        self.each_link().for_each(|(_, mut link)| link.sound(&mut step));
+    }
+
+    /// Whether `peer` answers probes late, or not at all.
+    pub(crate) fn is_late(&self, now: Duration, peer: u16) -> bool {
+        self.link(peer).is_ok_and(|link| link.route.is_late(now))
+    }
+
     /// Replaces what a peer's name resolves to. These addresses are tried once its present one is lost.
     pub fn publish(&self, peer: u16, addresses: Vec<SocketAddr>) {
         if let Ok(mut link) = self.link(peer) {

@@ -7,6 +7,7 @@
 //! [`Network`] is what a validator uses: two threads around a [`Wire`]. All the cryptography and every
 //! decision is in [`Endpoint`], which touches no socket and no clock.
 
+mod clog;
 mod config;
 mod endpoint;
 mod family;

@@ -47,6 +47,8 @@ pub(crate) struct Route {
     patience: Duration,
     /// Since when `address` has been asked in vain.
     asked_at: Option<Duration>,
+    /// Whether it was lost when it last answered.
+    was_late: bool,
     /// Makes the tickets. It is drawn afresh for each round of asking, so that an old answer proves nothing.
     secret: [u8; 32],
     /// The last source of the peer's datagrams that was not `address`, and whether one has come since we probed there.
@@ -77,6 +79,7 @@ impl Route {
             trust: Trust::Trusted,
             patience: among(validators, PATIENCE, 3),
             asked_at: None,
+            was_late: false,
             secret: rand::random(),
             stray: None,
             is_stray_due: false,
@@ -101,6 +104,11 @@ impl Route {
 
     pub(crate) fn is_lost(&self, now: Duration) -> bool {
         self.is_unanswered_for(self.patience, now)
+    }
+
+    /// Whether it is lost, or has yet to answer in time since it was.
+    pub(crate) fn is_late(&self, now: Duration) -> bool {
+        self.was_late || self.is_lost(now)
     }
 
     pub(crate) fn publish(&mut self, addresses: Vec<SocketAddr>) {
@@ -200,6 +208,9 @@ impl Route {
         } else {
             return Answer::Ignored;
         };
+        if self.is_asking() {
+            self.was_late = self.is_lost(now);
+        }
         (self.address, self.trust) = (Some(ticket.address), Trust::Proven);
         (self.asked_at, self.cause) = (None, None);
         self.arrive(ticket.address);

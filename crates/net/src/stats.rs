@@ -35,13 +35,15 @@ pub enum DropReason {
     /// Not sent: it was for an address on our own network that does not answer, and the send buffer is half full or the
     /// peer has named too many such addresses.
     SilentNeighbour,
+    /// Not sent: the send buffer stays half full, and the peer answers late, so it is likely the one whose datagrams fill it.
+    SlowPath,
     /// The operating system refused a send or a receive.
     SocketError,
 }
 
 impl DropReason {
     /// Every reason, with its name as a metric's label.
-    const LABELS: [(Self, &'static str); 15] = [
+    const LABELS: [(Self, &'static str); 16] = [
         (Self::Malformed, "malformed"),
         (Self::UnknownPeer, "unknown_peer"),
         (Self::UnknownSession, "unknown_session"),
@@ -56,6 +58,7 @@ impl DropReason {
         (Self::QueueFull, "queue_full"),
         (Self::NoSession, "no_session"),
         (Self::SilentNeighbour, "silent_neighbour"),
+        (Self::SlowPath, "slow_path"),
         (Self::SocketError, "socket_error"),
     ];
 }

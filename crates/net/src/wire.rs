@@ -57,6 +57,11 @@ pub trait Wire: Send + Sync {
         false
     }
 
+    /// Whether datagrams that have yet to leave are known to take half of the room.
+    fn is_crowded(&self) -> bool {
+        false
+    }
+
     /// Makes `receive` stop waiting, now and from now on.
     fn close(&self);
 }
@@ -232,6 +237,10 @@ impl Wire for UdpWire {
     /// A socket is writable until half of its buffer is taken.
     fn has_room(&self) -> bool {
         poll(&mut [PollFd::new(self.socket.as_fd(), PollFlags::POLLOUT)], PollTimeout::ZERO) != Ok(0)
+    }
+
+    fn is_crowded(&self) -> bool {
+        !self.has_room()
     }
 
     fn close(&self) {

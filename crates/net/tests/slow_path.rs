@@ -2,24 +2,62 @@
 
 #![cfg(target_os = "linux")]
 
+mod common;
 mod namespace;
 
-use tidewater_net::{UdpWire, Wire};
+use std::net::SocketAddr;
+use std::sync::{Arc, mpsc};
+use std::thread;
+use std::time::{Duration, Instant};
 
-const SETUP: &str = "ip link set lo up && ip link add name near type veth peer name far \
-    && ip addr add 10.9.0.1/24 dev near && ip link set near up && ip link set far up \
-    && ip neigh add 10.9.0.2 lladdr 02:00:00:00:00:02 dev near \
-    && tc qdisc add dev near root handle 1: htb default 1 && tc class add dev near parent 1: classid 1:1 htb rate 1kbit \
-    && tc qdisc add dev near parent 1:1 pfifo limit 1000";
+use tidewater_net::{DropReason, Network, Priority, Recipients, UdpWire};
 
-/// A known issue, so it expects the failure. `should_panic` would fail where there is no namespace.
-/// See journal/bugs/bug-432-slow-path-fills-the-socket.md.
+const FRIEND: u16 = 1;
+const SLOW: u16 = 2;
+const VOTES: usize = 200;
+const PATIENCE: Duration = Duration::from_secs(60);
+
+/// The first class is fast, and the second is for the way to 127.0.0.3.
+const SETUP: &str = "ip link set lo up && tc qdisc add dev lo root handle 1: htb default 1 \
+    && tc class add dev lo parent 1: classid 1:1 htb rate 10gbit quantum 60000 \
+    && tc class add dev lo parent 1: classid 1:2 htb rate 128kbit && tc qdisc add dev lo parent 1:2 pfifo limit 10000 \
+    && tc filter add dev lo parent 1: u32 match ip dst 127.0.0.3 flowid 1:2";
+
 #[test]
 fn a_slow_path_to_one_peer_leaves_room_in_the_socket_for_the_others() {
-    if namespace::is_inside(SETUP) {
-        let wire = UdpWire::bind(([0; 4], 0).into()).unwrap();
-        let _ = (0..1000).try_for_each(|_| wire.send(1, ([10, 9, 0, 2], 8600).into(), &[0; 14_000], 1400));
-        let vote = wire.send(2, ([127, 0, 0, 1], 8600).into(), &[0; 200], 200);
-        assert!(vote.is_err(), "the vote has left: the issue has ended, so turn this check round");
+    if !namespace::is_inside(SETUP) {
+        return;
     }
+    let wires = [1, 2, 3].map(|host| UdpWire::bind(SocketAddr::from(([127, 0, 0, host], 0))).unwrap());
+    let (addresses, (sender, inbox)) = (wires.each_ref().map(|it| it.local_addr().unwrap()), mpsc::channel());
+    let nodes = Vec::from_iter(wires.into_iter().enumerate().map(|(me, wire)| {
+        let sender = Some(sender.clone()).filter(|_| me == usize::from(FRIEND));
+        let deliver = move |batch: Vec<_>| sender.iter().for_each(|it| _ = it.send(batch.len()));
+        Network::start(common::config(me, &addresses), Arc::new(wire), deliver).unwrap()
+    }));
+    while nodes.iter().any(|node| node.stats().peers_linked < 2) {
+        thread::sleep(Duration::from_millis(10));
+    }
+    let send = |to, priority, messages| nodes[0].send(Recipients::One(to), priority, messages);
+    let flood = || {
+        send(SLOW, Priority::Live, vec![vec![0; 1000].into(); 40]);
+        thread::sleep(Duration::from_millis(10));
+    };
+    // The buffer is full before the cause can be known, and has room again once some of it has left.
+    let began = Instant::now();
+    while began.elapsed() < Duration::from_secs(10) {
+        flood();
+    }
+    let refused = nodes[0].stats().dropped(DropReason::SocketError);
+    for _ in 0..VOTES {
+        flood();
+        send(FRIEND, Priority::Urgent, vec!["vote".into()]);
+    }
+    let mut arrived = 0;
+    while arrived < VOTES
+        && let Ok(votes) = inbox.recv_timeout(PATIENCE)
+    {
+        arrived += votes;
+    }
+    assert_eq!((arrived, nodes[0].stats().dropped(DropReason::SocketError) - refused), (VOTES, 0));
 }

@@ -63,6 +63,10 @@ impl Wire for Nat {
         self.mapping().outside.prefer(addresses);
     }
 
+    fn is_crowded(&self) -> bool {
+        self.mapping().outside.is_crowded()
+    }
+
     fn would_clog(&self, peer: u16, validators: usize, address: SocketAddr) -> bool {
         self.mapping().outside.would_clog(peer, validators, address)
     }

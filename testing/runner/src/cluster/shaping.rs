@@ -203,6 +203,10 @@ impl Wire for Shaped {
         self.socket.has_room()
     }
 
+    fn is_crowded(&self) -> bool {
+        self.socket.is_crowded()
+    }
+
     fn would_clog(&self, peer: u16, validators: usize, address: SocketAddr) -> bool {
         self.socket.would_clog(peer, validators, address)
     }
