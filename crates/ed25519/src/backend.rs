@@ -89,7 +89,7 @@ impl Backend {
         self.arithmetic().filter(|own| batch.len() >= own.min_batch_len()).map(|own| own.doubtful(batch))
     }
 
-    fn arithmetic(self) -> Option<&'static dyn Arithmetic> {
+    pub(crate) fn arithmetic(self) -> Option<&'static dyn Arithmetic> {
         match self {
             #[cfg(target_arch = "x86_64")]
             Self::Avx512Ifma => crate::sum::with_ifma(),

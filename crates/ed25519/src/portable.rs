@@ -10,6 +10,7 @@ use curve25519_dalek::traits::VartimeMultiscalarMul;
 use curve25519_dalek::{EdwardsPoint, Scalar};
 use sha2::{Digest, Sha512};
 
+use crate::arithmetic::Remainder;
 use crate::signed::Signed;
 
 const FIRST_GROUP_LEN: usize = 8;
@@ -36,6 +37,15 @@ pub(crate) fn verify_all(batch: &[Signed]) -> bool {
     let terms: Option<Vec<_>> =
         batch.iter().enumerate().map(|(index, signed)| Term::decode(index, signed)).collect();
     terms.is_some_and(|terms| terms.is_empty() || weighted_sum(&terms).is_small_order())
+}
+
+pub(crate) fn verify_aggregate(rest: &Remainder) -> bool {
+    let weighted = rest.batch.iter().zip(&rest.weights).enumerate();
+    let terms: Option<Vec<_>> =
+        weighted.map(|(index, (signed, &weight))| Term::with(index, signed, weight, Scalar::ZERO)).collect();
+    terms.is_some_and(|terms| {
+        (weighted_sum(&terms) - EdwardsPoint::mul_base(&rest.aggregate)).is_small_order()
+    })
 }
 
 /// Doubles while all is well; otherwise about half the distance between the forgeries seen so far.
@@ -70,7 +80,7 @@ struct Term {
     index: usize,
     r: EdwardsPoint,
     key: EdwardsPoint,
-    /// 128 random bits: the chance that forgeries cancel in a sum is 2⁻¹²⁸.
+    /// An aggregate's, or 128 random bits: the chance that forgeries cancel in a sum is then 2⁻¹²⁸.
     weight: Scalar,
     weighted_k: Scalar,
     weighted_s: Scalar,
@@ -79,13 +89,17 @@ struct Term {
 impl Term {
     /// `None` if the signature is malformed, and so invalid.
     fn decode(index: usize, signed: &Signed) -> Option<Self> {
-        let (r_bytes, s_bytes) = (signed.signature.first_chunk()?, signed.signature.last_chunk()?);
-        let s = Scalar::from_canonical_bytes(*s_bytes).into_option()?;
+        let s = Scalar::from_canonical_bytes(*signed.signature.last_chunk()?).into_option()?;
+        Self::with(index, signed, rand::random(), s)
+    }
+
+    fn with(index: usize, signed: &Signed, weight: u128, s: Scalar) -> Option<Self> {
+        let r_bytes = signed.signature.first_chunk()?;
         let r = CompressedEdwardsY(*r_bytes).decompress()?;
         let key = CompressedEdwardsY(*signed.key).decompress()?;
         let hash = Sha512::new().chain_update(r_bytes).chain_update(signed.key).chain_update(signed.message);
         let k = Scalar::from_hash(hash);
-        let weight = Scalar::from(rand::random::<u128>());
+        let weight = Scalar::from(weight);
         Some(Self { index, r, key, weight, weighted_k: weight * k, weighted_s: weight * s })
     }
 }

@@ -7,7 +7,7 @@ use super::instructions::Instructions;
 use super::lanes::{Lanes, MAX_LANES};
 use super::point::{Affine, Decoded, Point, Stored};
 use super::scalar;
-use super::terms::{self, Terms};
+use super::terms::Terms;
 
 /// How 128 bits are cut: each entry stands for eight digits of that width, from the lowest.
 #[derive(Clone, Copy)]
@@ -64,7 +64,7 @@ fn halves(terms: &Terms, [low_bias, high_bias]: [u128; 2]) -> [Vec<Product<'_>>;
     let join = |[low, high]: [u64; 2]| u128::from(low) | u128::from(high) << 64;
     let bias = [low_bias, low_bias >> 64, high_bias, high_bias >> 64].map(|word| word as u64);
     let keys = terms.list.iter().map(|term| (&term.key, term.key_factor));
-    let whole = keys.chain([(&terms.base, terms::base_factor(&terms.list))]);
+    let whole = keys.chain([(&terms.base, terms.base_factor())]);
     let (mut low, high): (Vec<_>, Vec<_>) = whole
         .map(|(point, factor)| {
             let [a, b, c, d] = scalar::add(factor, bias);

@@ -1,14 +1,12 @@
-//! Turns each signature into the term `[z]R + [z k]A - [z S]B`, where `z` is a secret random weight.
+//! Turns each signature into the term `[z]R + [z k]A - [z S]B`, where `z` is a secret random weight, or an aggregate's.
 
 use rand::RngExt;
 
 use super::instructions::Instructions;
 use super::point::Decoded;
 use super::{decoding, hash, scalar};
+use crate::arithmetic::{Remainder, WEIGHT_BITS};
 use crate::signed::Signed;
-
-/// The chance that forgeries cancel in a sum is 2⁻¹²⁶. Two bits are left free, so that signed digits fit 128 bits.
-const WEIGHT_BITS: u32 = 126;
 
 #[derive(Clone)]
 pub(super) struct Term {
@@ -37,27 +35,48 @@ pub(super) struct Terms {
     pub(super) base: Decoded,
     pub(super) batch_len: usize,
     malformed: Vec<usize>,
+    /// The sum of each `z S`, if the terms have no `S` of their own.
+    aggregate: Option<[u64; 4]>,
 }
 
 impl Terms {
     pub(super) fn new<V: Instructions>(batch: &[Signed]) -> Self {
+        let mut rng = rand::rng();
+        Self::with::<V>(batch, None, |index| {
+            let weight = [rng.random(), rng.random::<u64>() >> (128 - WEIGHT_BITS)];
+            (weight, scalar::words(&batch[index].signature.as_chunks().0[1]))
+        })
+    }
+
+    /// Only the sum of all of these means anything.
+    pub(super) fn of_aggregate<V: Instructions>(rest: &Remainder) -> Self {
+        let aggregate = Some(scalar::words(rest.aggregate.as_bytes()));
+        Self::with::<V>(&rest.batch, aggregate, |index| {
+            ([0, 64].map(|shift| (rest.weights[index] >> shift) as u64), [0; 4])
+        })
+    }
+
+    fn with<V: Instructions>(
+        batch: &[Signed],
+        aggregate: Option<[u64; 4]>,
+        mut weight_and_s: impl FnMut(usize) -> ([u64; 2], [u64; 4]),
+    ) -> Self {
         let (mut list, mut malformed) = (Vec::with_capacity(batch.len()), Vec::new());
-        let (mut rng, mut buffers) = (rand::rng(), Default::default());
+        let mut buffers = Default::default();
         let points = decoding::points::<V>(batch);
         for (group, first) in batch.chunks(V::COUNT).zip((0..).step_by(V::COUNT)) {
             let hashes = V::run(
                 #[inline(always)]
                 || hash::challenges::<V>(group, &mut buffers),
             );
-            for (lane, signed) in group.iter().enumerate() {
-                let (index, s) = (first + lane, scalar::words(&signed.signature.as_chunks().0[1]));
+            for (lane, index) in (first..first + group.len()).enumerate() {
+                let (weight, s) = weight_and_s(index);
                 let (Some(r), Some(key), true) =
                     (points[index], points[batch.len() + index], scalar::is_reduced(s))
                 else {
                     malformed.push(index);
                     continue;
                 };
-                let weight = [rng.random(), rng.random::<u64>() >> (128 - WEIGHT_BITS)];
                 let k = scalar::reduce(hashes[lane]);
                 let key_factor = scalar::reduce(scalar::multiply(weight, k));
                 list.push(Term { index, r, key, weight, key_factor, k, s });
@@ -67,7 +86,12 @@ impl Terms {
             #[inline(always)]
             || Decoded::base::<V>(),
         );
-        Self { list, base, batch_len: batch.len(), malformed }
+        Self { list, base, batch_len: batch.len(), malformed, aggregate }
+    }
+
+    /// The factor of `B` in the sum of all.
+    pub(super) fn base_factor(&self) -> [u64; 4] {
+        self.aggregate.map_or_else(|| base_factor(&self.list), scalar::negate)
     }
 
     /// The indices of the signatures that have no term: `S` is not reduced, or `R` or the key is no point.
