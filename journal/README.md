@@ -194,6 +194,7 @@ A page called *attacked* tells of an attempt to break a design, and is listed af
 - [Signed floats](signed-floats.md): a fifth off AVX2's signatures, and a stack that was not aligned
 - [What one validator among 1,200 pays](one-among-1200.md): a way to measure it on one machine, and each thread against its roofline
 - [Fewer datagrams](fewer-datagrams.md): half-aggregated signatures, cheaper wrapping and leaner redundancy
+- [Half-aggregation](half-aggregation.md): one `S` for a run of transfers, in a block of the same form
 - [What a transfer costs besides its signature](cost-of-a-transfer.md): each step against its roofline
 
 ### The ledger and the disk

@@ -3,8 +3,7 @@
 **The problem.** A rented machine sends about 60,000 datagrams a second, and holds five validators. So 96,000 transfers a second needs under 0.11 datagrams for each. Among 1,200 at 48,000/s there were 0.139,
 and 0.134 in a forecast, of which 0.116 are pieces. Datagrams are also [about a third](one-among-1200.md) of what a validator pays besides signatures.
 
-**The choice is half-aggregation, and it has not been built.** It alone meets the target with no cost in time or in tolerance. It also changes what a block is, and what old receipts and the stream of blocks hold.
-The product still sends what it did.
+**The choice is half-aggregation,** which [has since been built](half-aggregation.md). It alone meets the target with no cost in time or in tolerance. It also changes what a block is, and what old receipts and the stream of blocks hold.
 
 ## The options
 

@@ -111,6 +111,12 @@ impl Transfer {
         Payment(self.0.payment)
     }
 
+    /// Whether this transfer, from a receipt, is the one that was `sent`, and not an equal payment with another signature.
+    /// A block may keep only the first half of a signature, so `==` does not tell.
+    fn stands_for(&self, sent: &Self) -> bool {
+        self.0.stands_for(&sent.0)
+    }
+
     fn __reduce__<'py>(&self, py: Python<'py>) -> Recipe<'py, (String,)> {
         Ok((py.get_type::<Self>().getattr("from_json")?, (self.to_json(),)))
     }

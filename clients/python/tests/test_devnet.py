@@ -130,7 +130,7 @@ class Devnet(unittest.IsolatedAsyncioTestCase):
         with self.assertRaises(LookupError):
             async for transfer, outcome in self.client.submit_many(self.client.sign_many(self.alice, orders())):
                 outcomes.append((transfer.payment.reference, type(outcome)))
-                self.assertTrue(isinstance(outcome, Invalid) or outcome.transfer == transfer)
+                self.assertTrue(isinstance(outcome, Invalid) or outcome.transfer.stands_for(transfer))
         self.assertEqual(len(outcomes), 5001)
         self.assertEqual(set(outcomes), {(str(line), Receipt) for line in range(5000)} | {("zero", Invalid)})
         self.assertEqual((await self.client.balance(self.shop.address)).amount, 500_000)

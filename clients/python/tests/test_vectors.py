@@ -56,6 +56,12 @@ class Vectors(unittest.TestCase):
                         payment(receiver=case["text"])
                     self.assertEqual(str(caught.exception), case["words"])
 
+    def test_halves(self) -> None:
+        for case in VECTORS["halves"]:
+            with self.subTest(case["name"]):
+                held, sent = (Transfer.from_json(json.dumps(case[key])) for key in ("held", "sent"))
+                self.assertEqual(held.stands_for(sent), case["same"])
+
     def test_transfers(self):
         for case in VECTORS["transfers"]:
             with self.subTest(case["name"]):

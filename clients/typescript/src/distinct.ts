@@ -2,7 +2,7 @@
 
 import type { Chain } from "./chain.js";
 import { Duplicate, ensure } from "./errors.js";
-import type { Hash, Payment, Receipt, Transfer } from "./formats.js";
+import { type Hash, type Payment, type Receipt, Transfer } from "./formats.js";
 import { lastExpiry } from "./spans.js";
 
 /** By last height, the ids of the payments that the clients of a chain have prepared. */
@@ -23,6 +23,16 @@ export function distinctExpiry(chain: Chain, payment: Payment, height: number): 
   }
 }
 
+/**
+ * Whether `held`, from a checked receipt or block, is the transfer that was `sent`, and not an equal payment with another
+ * signature. A block may keep only the first half of a signature.
+ */
+export function standsFor(held: Transfer, sent: Transfer): boolean {
+  const [ours, theirs] = [Transfer.bytes(sent), Transfer.bytes(held)];
+  const kept = theirs.at(-1)! & 0x80 ? theirs.subarray(0, -32) : theirs;
+  return kept.every((byte, at) => byte === ours[at]);
+}
+
 /** What the checked `receipt` of its id means for `transfer`, which has been read. */
 export const outcomeFor = (transfer: Transfer, receipt: Receipt): Receipt | Duplicate =>
-  receipt.transfer.signature === transfer.signature ? receipt : new Duplicate(receipt);
+  standsFor(receipt.transfer, transfer) ? receipt : new Duplicate(receipt);

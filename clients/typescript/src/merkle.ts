@@ -11,7 +11,11 @@ const ZERO = "00".repeat(32);
 /** A page of a register begins every so many fingerprints. */
 const PAGE_STEP = 16;
 
-export const leaf = (transfer: Transfer): Hash => hash(join([Uint8Array.of(0), Transfer.bytes(transfer)]));
+/** A half's leaf has a tag of its own, which is the top bit of its last byte. */
+export function leaf(transfer: Transfer): Hash {
+  const bytes = Transfer.bytes(transfer);
+  return hash(join([Uint8Array.of(bytes.at(-1)! & 0x80), bytes]));
+}
 const node = (left: Hash, right: Hash): Hash => hash(hexToBytes(`01${left}${right}`));
 
 /** The tree of `items`, from its leaves up to its root. */

@@ -16,6 +16,7 @@ import {
   type Statement,
   type Transfer,
 } from "../src/index.js";
+import { standsFor } from "../src/distinct.js";
 import { equal, fails, nameOf, type Suite } from "./expect.js";
 
 export interface Network {
@@ -231,10 +232,10 @@ export function liveSuite({ genesis, key, apis, follower, liar }: Network, signa
 
       const waiting = watched(apis[victim]!);
       const pending = waiting.client.submit(second);
-      equal((await watched(apis[victim]!, {}).client.submit(first)).transfer, first);
+      equal(standsFor((await watched(apis[victim]!, {}).client.submit(first)).transfer, first), true);
       equal(waiting.failures, [], "the request is still open when its validator is killed");
       await signal(victim, "SIGKILL");
-      equal([(await pending).transfer, waiting.failures.length > 0], [second, true]);
+      equal([standsFor((await pending).transfer, second), waiting.failures.length > 0], [true, true]);
       equal("two_rounds" in (await honest.submit(await sign())).block.finality, true, "75% takes two rounds");
       equal((await until(() => honest.slot(doomed))).status, "skipped");
     },

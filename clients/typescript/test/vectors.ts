@@ -5,6 +5,7 @@ import { sha256 } from "@noble/hashes/sha2.js";
 import { bytesToHex as hex, hexToBytes, utf8ToBytes } from "@noble/hashes/utils.js";
 import { join } from "../src/codec.js";
 import { blsVerify, edVerify, hash, VOTE_TAG } from "../src/crypto.js";
+import { standsFor } from "../src/distinct.js";
 import { attempt } from "../src/errors.js";
 import { Finality, Genesis, Header, Payment, SliceHeader, Transfer, UnprovenEntry, Vote } from "../src/formats.js";
 import { Account, Chain, verifyCertificate, verifyEvidence, verifyReceipt, verifySlot } from "../src/index.js";
@@ -103,6 +104,11 @@ export function vectorSuite(vectors: any): Suite {
       }
       const { transfer } = vectors.transfers[0];
       equal(chain.sign(new Account(keys.account_seed), transfer.payment), transfer);
+    },
+    halves() {
+      for (const { name, sent, held, same } of vectors.halves) {
+        equal(standsFor(Transfer.read(held), Transfer.read(sent)), same, name);
+      }
     },
     blocks() {
       for (const { header, bytes, id, transfers, paths } of vectors.blocks) {

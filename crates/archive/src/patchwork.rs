@@ -1,6 +1,6 @@
 //! Piecing together a block that may be damaged in every log, each time in another place.
 //!
-//! A transfer's signature shows which version of it is sound, and the header's root shows whether all are right. A liar can offer
+//! A transfer's signature, or a half's checksum, shows which version of it is sound, and the header's root shows whether all are right. A liar can offer
 //! another signed transfer in a damaged place, which spoils that try. The next draws its peers afresh.
 
 use tidewater_chain::{Header, Height, TRANSFER_BYTES, Transfer, ValidatorId, Verifier};
@@ -119,14 +119,17 @@ impl Patchwork {
     }
 }
 
-/// Mends those of the `draft`'s transfers whose signatures fail, as far as another `copy` can. Says whether it has mended any.
+/// Mends those of the `draft`'s transfers that are damaged, as far as another `copy` can. Says whether it has mended any.
 fn patch(verifier: &dyn Verifier, draft: &mut [u8], copy: &[u8]) -> bool {
     // A transfer of nothing but zeros passes the check, for its key is of small order.
-    let are_signed = |all: &mut dyn Iterator<Item = &Version>| {
-        let all = Vec::from_iter(all.map(Transfer::from_bytes));
-        let checked = verifier.check_transfers(&all).into_iter().zip(&all);
-        Vec::from_iter(checked.map(|(holds, transfer)| holds && transfer.signature.0 != [0; 64]))
-    };
+    let are_signed =
+        |all: &mut dyn Iterator<Item = &Version>| {
+            let all = Vec::from_iter(all.map(Transfer::from_bytes));
+            let checked = verifier.check_transfers(&all).into_iter().zip(&all);
+            Vec::from_iter(checked.map(|(holds, transfer)| {
+                (holds && transfer.signature.0 != [0; 64]) || transfer.is_intact_half()
+            }))
+        };
     let pairs = draft.as_chunks_mut().0.iter_mut().zip(copy.as_chunks().0);
     let pairs = Vec::from_iter(pairs.filter(|(ours, theirs)| *ours != *theirs));
     let sound = are_signed(&mut pairs.iter().map(|(ours, _)| &**ours));
@@ -174,8 +177,7 @@ mod tests {
     #[test]
     fn two_copies_that_are_damaged_in_different_places_give_the_sound_one() {
         let test = TestChain::new(&[1]);
-        let sound =
-            Transfer::bytes_of(&[1, 2, 3, 4].map(|amount| test.transfer(0, 1, amount, 0, 9))).to_vec();
+        let whole = [1, 2, 3, 4].map(|amount| test.transfer(0, 1, amount, 0, 9));
         type Harm = fn(&mut [u8], &mut [u8]);
         let harms: [Harm; 5] = [
             |ours, theirs| (ours[3], theirs[200]) = (!ours[3], !theirs[200]),
@@ -193,10 +195,12 @@ mod tests {
                 theirs.copy_within(..160, 160);
             },
         ];
-        for (number, harm) in harms.into_iter().enumerate() {
-            let (mut ours, mut theirs) = (sound.clone(), sound.clone());
-            harm(&mut ours, &mut theirs);
-            assert!(patch(&*test.chain, &mut ours, &theirs) && ours == sound, "{number}");
+        for sound in [&whole[..], &test.halved(&whole)].map(Transfer::bytes_of) {
+            for (number, harm) in harms.into_iter().enumerate() {
+                let (mut ours, mut theirs) = (sound.to_vec(), sound.to_vec());
+                harm(&mut ours, &mut theirs);
+                assert!(patch(&*test.chain, &mut ours, &theirs) && ours == sound, "{number}");
+            }
         }
     }
 }

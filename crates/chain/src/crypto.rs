@@ -114,6 +114,11 @@ pub trait Verifier: Send + Sync {
         !self.check_transfers(transfers).contains(&false)
     }
 
+    /// Whether these are one run of [halves](crate::halves), each of which its sender signed.
+    fn check_run(&self, run: &[Transfer]) -> bool {
+        self.chain().check_run_knowing(run, &[])
+    }
+
     /// Whether `voter` signed `signed`.
     fn check_vote(&self, voter: ValidatorId, signed: &SignedVote) -> bool {
         let signers = self.chain().committee(signed.vote.slot()).signers([voter]);
@@ -232,7 +237,11 @@ impl Verifier for Chain {
     }
 }
 
-fn with_signed<T>(chain_id: &Hash, transfers: &[Transfer], verify: fn(&[Signed]) -> T) -> T {
+pub(crate) fn with_signed<T>(
+    chain_id: &Hash,
+    transfers: &[Transfer],
+    verify: impl FnOnce(&[Signed]) -> T,
+) -> T {
     let prefix = Domain::Transfer.message(chain_id, &());
     let length = prefix.len() + size_of::<Payment>();
     let mut messages = Vec::with_capacity(transfers.len() * length);

@@ -159,6 +159,11 @@ impl Rules {
         self.protocol >= 3
     }
 
+    /// Whether a block may hold runs of [halves](crate::halves).
+    pub fn allows_halves(&self) -> bool {
+        self.protocol > PROTOCOL
+    }
+
     /// Whether a block is invalid if a transfer from the fee account opens an account beyond `max_accounts`.
     pub fn caps_fee_sweeps(&self) -> bool {
         self.protocol >= 3

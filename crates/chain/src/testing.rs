@@ -41,6 +41,13 @@ impl TestChain {
         Self { chain: Arc::new(Chain::reopen(genesis).expect("the stakes are sound")), allocations }
     }
 
+    /// The same under another `protocol`.
+    pub fn with_protocol(stakes: &[Stake], protocol: u16) -> Self {
+        let test = Self::new(stakes);
+        let chain = Chain::reopen(Genesis { protocol, ..test.chain.genesis().clone() });
+        Self { chain: Arc::new(chain.expect("the protocol is known")), ..test }
+    }
+
     /// The same, as if its first epochs had ended in these slots, and left the committee as it was.
     pub fn with_boundaries(stakes: &[Stake], boundaries: &[Slot]) -> Self {
         let test = Self::new(stakes);
@@ -64,6 +71,13 @@ impl TestChain {
     /// A certificate signed by `voters`, whether or not they are enough.
     pub fn certificate(&self, claim: Claim, voters: &[ValidatorId]) -> Certificate {
         Certificate { claim, votes: self.aggregate(claim.vote(), voters), fallback_votes: None }
+    }
+
+    /// `transfers` as a slice of [halves](crate::halves) gives them.
+    pub fn halved(&self, transfers: &[Transfer]) -> Vec<Transfer> {
+        let mut halved = transfers.to_vec();
+        crate::halves::halve(&mut halved, &crate::halves::aggregate(&self.chain.id(), transfers));
+        halved
     }
 
     /// A transfer between two numbered accounts.

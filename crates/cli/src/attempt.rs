@@ -42,7 +42,7 @@ impl Attempts {
     /// Whether the transfer that waits has the payment of `taken` and another signature, so that it never takes effect.
     pub(crate) fn is_displaced_by(&self, taken: &Transfer) -> bool {
         let pending = files::read_json::<Transfer>(&self.pending, "a signed transfer");
-        pending.is_ok_and(|it| it.payment == taken.payment && it != *taken)
+        pending.is_ok_and(|it| it.payment == taken.payment && !taken.stands_for(&it))
     }
 
     /// Makes `transfer` the one that waits, unless another does. Only if it says so may the transfer be sent.

@@ -38,5 +38,5 @@ impl Client {
 
 /// Takes a `receipt` with the id of `sent` for its own only if it has its signature. Nobody but the sender can make another.
 pub(crate) fn own_receipt(sent: &Transfer, receipt: Receipt) -> Result<Receipt, Error> {
-    if receipt.transfer == *sent { Ok(receipt) } else { Err(Error::Duplicate(receipt.into())) }
+    if receipt.transfer.stands_for(sent) { Ok(receipt) } else { Err(Error::Duplicate(receipt.into())) }
 }

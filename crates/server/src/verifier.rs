@@ -7,21 +7,24 @@ use std::sync::Arc;
 use foldhash::HashMap;
 use parking_lot::Mutex;
 use tidewater_chain::{
-    Aggregate, Chain, Hash, SignedSlice, Slot, Transfer, ValidatorId, Verifier, Vote, VoteSignature,
+    Aggregate, Chain, Hash, Signature, SignedSlice, Slot, Transfer, ValidatorId, Verifier, Vote,
+    VoteSignature,
 };
 
-/// From one to two times this many transfers are remembered, in 11 MB: more than a leader is sent in its window.
+/// From one to two times this many transfers are remembered, in 19 MB: more than a leader is sent in its window.
 const GENERATION: usize = 7 << 14;
 
 /// The start of a signature. It only says where to look, so that a transfer that was never seen costs no hashing.
 type Tag = u64;
 
-/// A [`Verifier`] that remembers the leaves of the transfers that passed. A leaf covers every byte of a transfer, its
-/// signature included.
+/// A transfer's leaf, which covers every byte of it, and its signature's `S`, which a half lacks.
+type Passed = (Hash, [u8; 32]);
+
+/// A [`Verifier`] that remembers the transfers that passed.
 pub struct RememberingVerifier {
     pub(crate) chain: Arc<Chain>,
     /// The newer generation, then the older.
-    passed: Mutex<[HashMap<Tag, Hash>; 2]>,
+    passed: Mutex<[HashMap<Tag, Passed>; 2]>,
 }
 
 impl RememberingVerifier {
@@ -37,21 +40,36 @@ impl RememberingVerifier {
         let signed = self.chain.check_transfers(&unknown(transfers, &verdicts));
         fresh.iter().zip(signed).for_each(|(&place, signed)| verdicts[place] = signed);
         let passed = fresh.into_iter().filter(|&place| verdicts[place]);
-        self.remember(passed.map(|place| (tag(&transfers[place]), leaves[place])).collect());
+        let entry = |place: usize| {
+            (tag(&transfers[place]), (leaves[place], transfers[place].signature.0.as_chunks().0[1]))
+        };
+        self.remember(passed.map(entry).collect());
         verdicts
     }
 
     /// For each transfer whether it has passed before. It asks for the `leaf` only of those that may have.
     fn recall(&self, transfers: &[Transfer], leaf: impl Fn(usize) -> Hash) -> Vec<bool> {
-        let held: Vec<_> = {
-            let passed = self.passed.lock();
-            let held = |transfer| passed.iter().find_map(|leaves| leaves.get(&tag(transfer)).copied());
-            transfers.iter().map(held).collect()
-        };
-        held.into_iter().enumerate().map(|(place, held)| held.is_some_and(|it| it == leaf(place))).collect()
+        let held = self.look_up(transfers).into_iter().enumerate();
+        held.map(|(place, held)| held.is_some_and(|(held, _)| held == leaf(place))).collect()
     }
 
-    fn remember(&self, leaves: Vec<(Tag, Hash)>) {
+    /// For each half the whole signature, if that has passed.
+    fn recall_whole(&self, run: &[Transfer]) -> Vec<Option<Signature>> {
+        let whole = |(held, mut transfer): (Option<Passed>, Transfer)| {
+            let (leaf, s) = held?;
+            transfer.signature.0.as_chunks_mut().0[1] = s;
+            (transfer.leaf() == leaf).then_some(transfer.signature)
+        };
+        self.look_up(run).into_iter().zip(run.iter().copied()).map(whole).collect()
+    }
+
+    fn look_up(&self, transfers: &[Transfer]) -> Vec<Option<Passed>> {
+        let passed = self.passed.lock();
+        let held = |transfer| passed.iter().find_map(|leaves| leaves.get(&tag(transfer)).copied());
+        transfers.iter().map(held).collect()
+    }
+
+    fn remember(&self, leaves: Vec<(Tag, Passed)>) {
         let [newer, older] = &mut *self.passed.lock();
         if newer.len() + leaves.len() > GENERATION {
             std::mem::swap(newer, older);
@@ -81,6 +99,10 @@ impl Verifier for RememberingVerifier {
     fn check_all_transfers(&self, transfers: &[Transfer]) -> bool {
         let known = self.recall(transfers, |place| transfers[place].leaf());
         self.chain.check_all_transfers(&unknown(transfers, &known))
+    }
+
+    fn check_run(&self, run: &[Transfer]) -> bool {
+        self.chain.check_run_knowing(run, &self.recall_whole(run))
     }
 
     fn chain(&self) -> &Chain {
@@ -143,9 +165,22 @@ mod tests {
     }
 
     #[test]
+    fn a_half_is_excused_only_with_the_payment_that_passed() {
+        let test = TestChain::new(&[1]);
+        let verifier = RememberingVerifier::new(test.chain.clone());
+        let [seen, fresh] = [1, 2].map(|reference| test.transfer(0, 1, 5, reference, 9));
+        assert_eq!(verifier.check_transfers(&[seen]), [true]);
+        let run = test.halved(&[seen, fresh]);
+        assert_eq!(verifier.recall_whole(&run), [Some(seen.signature), None]);
+        assert!(verifier.check_run(&run));
+        let forged = Transfer { payment: test.transfer(0, 1, 6, 1, 9).payment, ..seen };
+        assert!(!verifier.check_run(&test.halved(&[forged, fresh])));
+    }
+
+    #[test]
     fn the_oldest_are_forgotten() {
         let verifier = RememberingVerifier::new(TestChain::new(&[1]).chain);
-        (0..5 * GENERATION as Tag / 2).for_each(|tag| verifier.remember(vec![(tag, Hash::ZERO)]));
+        (0..5 * GENERATION as Tag / 2).for_each(|tag| verifier.remember(vec![(tag, (Hash::ZERO, [0; 32]))]));
         let passed = verifier.passed.lock();
         assert_eq!(passed.each_ref().map(HashMap::len), [GENERATION / 2, GENERATION]);
     }

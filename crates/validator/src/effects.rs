@@ -9,6 +9,7 @@ use tidewater_chain::{
 };
 
 use crate::backlog::Backlog;
+use crate::job::Unchecked;
 use crate::policy::leader::SAMPLED_OF_256;
 use crate::{Command, Counter, Job, Message, Note, Recipients, Signatures, Source, Time};
 
@@ -89,10 +90,12 @@ impl Effects {
         self.push(Command::Run(job));
     }
 
-    /// Has the signatures in `batch` checked, and says how many outcomes that will have.
-    pub(crate) fn check_signatures(&mut self, source: Source, batch: &Arc<Batch>) -> usize {
-        let at_once = self.backlog.checked_at_once(batch.ids().len());
-        Signatures::of(source, batch, at_once).map(|part| self.run(Job::Signatures(part))).count()
+    /// Has the signatures of `all` checked, and says how many outcomes that will have.
+    pub(crate) fn check_signatures(&mut self, source: Source, all: Unchecked, may_be_halves: bool) -> usize {
+        let at_once = self.backlog.checked_at_once(all.transfers().len());
+        Signatures::of(source, all, may_be_halves, at_once)
+            .map(|part| self.run(Job::Signatures(part)))
+            .count()
     }
 
     /// Checks give way to all else, so that a leader's core thread never waits for them. Those that have waited `so_long`

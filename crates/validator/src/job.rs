@@ -4,7 +4,9 @@ use std::collections::BTreeMap;
 use std::ops::Range;
 use std::sync::Arc;
 
-use tidewater_chain::{Batch, BlockId, Finality, SignedSlice, Signer, Slot, Transfer, ValidatorId, Verifier};
+use tidewater_chain::{
+    Batch, Block, BlockId, Finality, SignedSlice, Signer, Slot, Transfer, ValidatorId, Verifier, halves,
+};
 use tidewater_ledger::Forwarded;
 use tidewater_rotor::{CodedSlice, Contents, Rebuild, Redundancy};
 use tidewater_votor::{Check, Checked};
@@ -37,26 +39,55 @@ pub enum Source {
     Fetched(BlockId),
 }
 
+/// The transfers of a [`Source`].
+#[derive(Debug, Clone)]
+pub(crate) enum Unchecked {
+    Slice(Arc<Batch>),
+    Block(Arc<Block>),
+}
+
+impl Unchecked {
+    pub(crate) fn transfers(&self) -> &[Transfer] {
+        match self {
+            Self::Slice(batch) => batch.transfers(),
+            Self::Block(block) => block.body().transfers(),
+        }
+    }
+}
+
 /// Some transfers of a block, whose signatures are to be checked.
 #[derive(Debug, Clone)]
 pub struct Signatures {
     /// Where they come from.
     pub source: Source,
-    batch: Arc<Batch>,
+    all: Unchecked,
     range: Range<usize>,
+    /// They are a run of halves. Otherwise each must have a whole signature.
+    is_run: bool,
 }
 
 impl Signatures {
-    /// All of `batch`, in parts of `at_once` that threads can share.
-    pub(crate) fn of(source: Source, batch: &Arc<Batch>, at_once: usize) -> impl Iterator<Item = Self> {
-        let count = batch.ids().len();
-        let range = move |start: usize| start..count.min(start + at_once);
-        (0..count).step_by(at_once).map(move |at| Self { source, batch: batch.clone(), range: range(at) })
+    /// `all` in parts that threads can share: up to `at_once` whole signatures, or a run if there `may_be_halves`.
+    pub(crate) fn of(
+        source: Source,
+        all: Unchecked,
+        may_be_halves: bool,
+        at_once: usize,
+    ) -> impl Iterator<Item = Self> {
+        let mut range = 0..0;
+        std::iter::from_fn(move || {
+            let rest = Some(&all.transfers()[range.end..]).filter(|rest| !rest.is_empty())?;
+            let run = halves::first_run(rest).filter(|_| may_be_halves);
+            let whole =
+                || rest.iter().take(at_once).take_while(|it| !(may_be_halves && it.is_half())).count();
+            range = range.end..range.end + run.unwrap_or_else(whole);
+            Some(Self { source, all: all.clone(), range: range.clone(), is_run: run.is_some() })
+        })
     }
 
     /// The transfers.
     pub fn transfers(&self) -> &[Transfer] {
-        &self.batch.transfers()[self.range.clone()]
+        &self.all.transfers()[self.range.clone()]
     }
 }
 
@@ -208,6 +239,9 @@ impl Job {
             Self::Hash(slot, index, transfers) => {
                 Outcome::Hashed(slot, index, Arc::new(Batch::new(&chain_id, transfers)))
             }
+            Self::Signatures(it) if it.is_run => {
+                Outcome::Signatures(it.source, verifier.check_run(it.transfers()))
+            }
             Self::Signatures(it) => {
                 Outcome::Signatures(it.source, verifier.check_all_transfers(it.transfers()))
             }
@@ -307,7 +341,7 @@ mod tests {
 
     fn signatures(source: Source, transfers: Vec<Transfer>) -> Vec<Job> {
         let batch = Arc::new(Batch::new(&tidewater_chain::Hash::ZERO, transfers));
-        Signatures::of(source, &batch, CHECKED_AT_ONCE).map(Job::Signatures).collect()
+        Signatures::of(source, Unchecked::Slice(batch), true, CHECKED_AT_ONCE).map(Job::Signatures).collect()
     }
 
     #[test]

@@ -52,6 +52,10 @@ pub struct Tuning {
     /// set from `retain_blocks`, which the archivist follows too.
     #[serde(skip)]
     pub retained_blocks: Height,
+    /// Whether our slices hold half-aggregated signatures where the protocol allows. No config file sets it: the lab's liars turn it
+    /// off, for they need whole signatures to rewrite a slice.
+    #[serde(skip)]
+    pub halves_signatures: bool,
 }
 
 impl Tuning {
@@ -86,6 +90,7 @@ impl Default for Tuning {
             longest_short_fan_out: 128,
             last_resort: Duration::from_secs(600),
             retained_blocks: DEFAULT_RETAINED_BLOCKS,
+            halves_signatures: true,
         }
     }
 }

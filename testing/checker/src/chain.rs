@@ -152,7 +152,7 @@ impl Chain {
             }
             self.fees_paid = self.fees_paid.saturating_add(ledger.end_block(parameters));
         };
-        if let ((), Some(index)) = rayon::join(pay, || first_forgery(transfers, id)) {
+        if let ((), Some(index)) = rayon::join(pay, || first_forgery(transfers, id, parameters.protocol)) {
             broken(index, "lacks its sender's signature");
         }
         findings.count(Rule::MoneyAddsUp, transfers.len());

@@ -146,6 +146,9 @@ impl Leader {
             }
             _ => {
                 slice = slice.with(&self.hoard.bad(lie, plot, validator.ledger()));
+                let halves = plot.chain().rules(slice.slot).allows_halves()
+                    && plot.draw(("halves", slice.slot), 2) == 0;
+                slice.halving = halves.then(|| plot.chain().id());
                 post.by_relays(slice.pieces(plot), plot);
             }
         }

@@ -45,6 +45,7 @@ pub fn corrupt(
     seed: u64,
 ) -> Box<dyn Machine> {
     validator.share_key();
+    validator.keep_signatures_whole();
     let plot = Plot::new(lie, validator.id(), signer, chain, accomplices, seed);
     if matches!(lie, Lie::Resign | Lie::Amplify) {
         return Box::new(ahead::Ahead::new(validator, plot, seed));

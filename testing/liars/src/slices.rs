@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use rand::Rng;
-use tidewater_chain::{AccountNumber, AccountNumbers, Address, Height, Slot, Transfer, UnixMs};
+use tidewater_chain::{AccountNumber, AccountNumbers, Address, Hash, Height, Slot, Transfer, UnixMs};
 use tidewater_ledger::Ledger;
 use tidewater_rotor::{Basis, CodedSlice, Contents, Packer, Parts, Piece, Redundancy};
 use tidewater_validator::Job;
@@ -25,6 +25,8 @@ pub(super) struct Slice {
     pub(super) transfers: Vec<Transfer>,
     /// How many of the last of them are bad ones of our own.
     pub(super) planted: usize,
+    /// The chain's id, if they go as halves.
+    pub(super) halving: Option<Hash>,
     /// How many zeros follow them.
     padding: usize,
     numbers: Arc<Numbers>,
@@ -70,15 +72,23 @@ impl Slice {
             clock_ms,
             transfers,
             planted: 0,
+            halving: None,
             padding: 0,
             numbers: Arc::new(Numbers { height, known }),
         })
     }
 
+    /// Also gives the transfers as a receiver gets them.
+    pub(super) fn packed(&self) -> (Packer, Vec<Transfer>) {
+        let (mut packer, mut held) =
+            (Packer::halving(self.numbers.height, self.halving), self.transfers.clone());
+        held.iter().for_each(|transfer| packer.push(transfer, Some(&*self.numbers)));
+        packer.close(&mut held);
+        (packer, held)
+    }
+
     fn payload(&self) -> Vec<u8> {
-        let mut packer = Packer::new(self.numbers.height);
-        self.transfers.iter().for_each(|transfer| packer.push(transfer, Some(&*self.numbers)));
-        [Contents::payload(self.basis, self.clock_ms, packer), vec![0; self.padding]].concat()
+        [Contents::payload(self.basis, self.clock_ms, self.packed().0), vec![0; self.padding]].concat()
     }
 
     pub(super) fn pieces(&self, plot: &Plot) -> Vec<Piece> {

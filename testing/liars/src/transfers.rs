@@ -27,7 +27,7 @@ impl Hoard {
     }
 
     pub(super) fn on_final(&mut self, block: &Block) {
-        self.paid = block.body().transfers().last().copied().or(self.paid);
+        self.paid = block.body().transfers().iter().rfind(|it| !it.is_half()).copied().or(self.paid);
     }
 
     /// Transfers that make any block invalid, in the way that `lie` names.

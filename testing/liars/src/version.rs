@@ -36,8 +36,10 @@ impl Version {
         let (chain_id, mut paid) = (plot.chain().id(), BTreeSet::from_iter(paid.iter().map(Transfer::leaf)));
         let mut transfers = Vec::new();
         for slice in &self.0 {
-            let (proposed, planted) = slice.transfers.split_at(slice.transfers.len() - slice.planted);
-            transfers.extend(proposed.iter().filter(|transfer| paid.remove(&transfer.leaf())).chain(planted));
+            let proposed = slice.transfers.len() - slice.planted;
+            let mut is_held =
+                (0..).map(|place| place >= proposed || paid.remove(&slice.transfers[place].leaf()));
+            transfers.extend(slice.packed().1.into_iter().filter(|_| is_held.next() == Some(true)));
         }
         let body = Body::from(&Batch::new(&chain_id, transfers));
         let parent = self.0.last().and_then(|slice| slice.basis.parent()).unwrap_or(like.parent);

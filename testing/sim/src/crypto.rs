@@ -107,4 +107,12 @@ impl Verifier for StandInVerifier {
         };
         transfers.iter().map(check).collect()
     }
+
+    /// A stand-in's `R` shows by itself whether it is good, and its `S` is zero. So the real sum has only the liars' terms.
+    fn check_run(&self, run: &[Transfer]) -> bool {
+        self.0.check_run_knowing(
+            run,
+            &Vec::from_iter(run.iter().map(|it| Some(sign_payment(it.payment).signature))),
+        )
+    }
 }

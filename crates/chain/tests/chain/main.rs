@@ -10,6 +10,7 @@ mod epochs;
 mod evidence;
 mod fixture;
 mod genesis;
+mod halves;
 mod history;
 mod later_protocols;
 mod money;

@@ -14,6 +14,12 @@ fn inclusion_cases() -> Vec<Case<Receipt>> {
         ("one round", good.clone(), Ok(())),
         ("two rounds, and a path with absent siblings", last.clone(), Ok(())),
         ("a block's only transfer", receipt(proof(2, 2, one_round), 0), Ok(())),
+        ("a half", crate::halves::receipt_of_half(), Ok(())),
+        (
+            "a half with another R",
+            edited(&crate::halves::receipt_of_half(), |r| r.transfer.signature.0[0] ^= 1),
+            Err(NotIncluded),
+        ),
         ("another amount", with(|r| r.transfer.payment.amount += 1), Err(NotIncluded)),
         ("another signature", with(|r| r.transfer.signature.0[0] ^= 1), Err(NotIncluded)),
         ("another index", with(|r| r.index = 3), Err(NotIncluded)),

@@ -9,8 +9,8 @@ use tidewater_chain::*;
 
 use crate::fixture::*;
 use crate::{
-    addresses, attacks, balances, certificates, encodings, epochs, evidence, genesis, later_protocols, money,
-    receipts, registers, time,
+    addresses, attacks, balances, certificates, encodings, epochs, evidence, genesis, halves,
+    later_protocols, money, receipts, registers, time,
 };
 
 const PATH: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/../../docs/vectors.json");
@@ -167,6 +167,8 @@ fn vectors() -> Vec<(&'static str, Value)> {
         ("invalid_genesis", list(genesis::broken(), broken)),
         ("leaders", list(slots, |slot| json!({ "slot": slot, "leader": chain().leader(slot) }))),
         ("transfers", transfers()),
+        ("runs", halves::run_vectors()),
+        ("halves", halves::match_vectors()),
         ("blocks", blocks()),
         ("times", list(time::cases(), plain)),
         ("time_bounds", list(time::bounds(), bounds)),

@@ -34,8 +34,8 @@ impl Signer {
     pub(super) fn mark_of(&self, taken: &Transfer, expires: Height) -> Mark {
         let payment = Payment { expires, ..taken.payment };
         match &self.plain {
-            _ if *taken == self.sign(payment) => Mark::Own,
-            Some(key) if *taken == key.sign(&self.chain_id, payment) => Mark::Plain,
+            _ if taken.stands_for(&self.sign(payment)) => Mark::Own,
+            Some(key) if taken.stands_for(&key.sign(&self.chain_id, payment)) => Mark::Plain,
             _ => Mark::Other,
         }
     }

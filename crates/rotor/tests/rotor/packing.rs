@@ -60,6 +60,19 @@ proptest! {
     }
 
     #[test]
+    fn halves_come_back_as_their_leader_has_them_in_32_bytes_less_for_all_but_one(mut transfers in transfers(), cut: Index) {
+        let whole = pack(NUMBERING.height, &transfers, Some(&NUMBERING)).len();
+        let mut packer = Packer::halving(NUMBERING.height, Some(tidewater_chain::Hash::ZERO));
+        transfers.iter().for_each(|transfer| packer.push(transfer, Some(&NUMBERING)));
+        assert_eq!(packer.bytes(), whole - 32 * transfers.len().saturating_sub(1));
+        packer.close(&mut transfers);
+        let (expected, bytes) = (packer.bytes(), packer.finish());
+        assert_eq!(bytes.len(), expected);
+        assert_eq!(Packed::parse(&bytes[..cut.index(bytes.len())]), None);
+        assert_eq!(Packed::parse(&bytes).unwrap().resolve(Some(&NUMBERING)), Some(transfers));
+    }
+
+    #[test]
     fn a_run_that_is_cut_short_or_trailed_by_more_is_refused(transfers in transfers(), cut: Index, more in 1..=255u8) {
         let bytes = pack(NUMBERING.height, &transfers, Some(&NUMBERING));
         assert_eq!(Packed::parse(&bytes[..cut.index(bytes.len())]), None);

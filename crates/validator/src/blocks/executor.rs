@@ -16,6 +16,7 @@ use super::held::{Held, Validation};
 use super::history::History;
 use super::incoming::{Incoming, Made, OwnSlice};
 use crate::context::Context;
+use crate::job::Unchecked;
 use crate::policy::blocks::{BEHIND_SLOTS, KEPT_SLOTS};
 use crate::{Counter, Note, Source};
 
@@ -143,13 +144,7 @@ impl Executor {
 
     /// Takes a block that has been fetched, and whose transfers have been written as these `parts`. One that is proven final
     /// needs no more checks.
-    pub(super) fn on_fetched(
-        &mut self,
-        cx: &mut Context,
-        block: Arc<Block>,
-        batches: &[Arc<Batch>],
-        parts: Vec<PartId>,
-    ) {
+    pub(super) fn on_fetched(&mut self, cx: &mut Context, block: Arc<Block>, parts: Vec<PartId>) {
         let (id, parent) = (block.id(), block.header().parent);
         let record = Record::Block { header: *block.header(), parts };
         if self.held.is_proven(id) {
@@ -158,8 +153,11 @@ impl Executor {
         }
         self.unlogged.insert(id, record);
         self.outputs.push_back(Output::Header { block: id, parent });
-        let unchecked = batches.iter().filter(|_| !self.held.is_notarized(id));
-        let checks = unchecked.map(|batch| cx.effects.check_signatures(Source::Fetched(id), batch)).sum();
+        let (all, may_be_halves) = (Unchecked::Block(block.clone()), cx.chain.rules(id.slot).allows_halves());
+        let checks = match self.held.is_notarized(id) {
+            true => 0,
+            false => cx.effects.check_signatures(Source::Fetched(id), all, may_be_halves),
+        };
         self.held.hold(block, Validation::Checking(checks));
         self.await_checks(cx, id, checks);
     }

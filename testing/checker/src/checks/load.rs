@@ -6,7 +6,7 @@ use rayon::prelude::*;
 
 use super::Case;
 use crate::chain::Place;
-use crate::format::{Hash, Header};
+use crate::format::{Header, Transfer};
 use crate::record::{Entries, LoadEntry, Reply};
 use crate::report::Rule;
 use crate::witness::Source;
@@ -28,8 +28,7 @@ enum State {
 pub(super) struct Replies([usize; 4]);
 
 struct Offered {
-    leaf: Hash,
-    expires: u64,
+    transfer: Transfer,
     place: Option<Place>,
     state: State,
 }
@@ -90,7 +89,7 @@ impl Client<'_> {
         self.offered.par_extend(chunk.par_iter().filter_map(|entry| {
             let LoadEntry::Offered(transfer) = entry else { return None };
             let place = chain.find(&transfer.id(&record.epochs.chain));
-            Some(Offered { leaf: transfer.leaf(), expires: transfer.expires(), place, state: State::Waiting })
+            Some(Offered { transfer: *transfer, place, state: State::Waiting })
         }));
         self.proofs.par_extend(chunk.par_iter().filter_map(|entry| {
             let LoadEntry::Proof { at_us, validator, json } = entry else { return None };
@@ -132,8 +131,9 @@ impl Client<'_> {
             Reply::Final { proof_number, index, path, verified, other_signature } => {
                 let header = self.lookup(&self.proofs, *proof_number)?.as_ref();
                 // The load signs each payment once, so no block can hold it under another signature.
+                let held = offered.transfer.held_with(*other_signature);
                 let header =
-                    header.filter(|header| !other_signature && header.includes(offered.leaf, *index, path));
+                    header.filter(|header| held.is_some_and(|it| header.includes(it.leaf(), *index, path)));
                 let sound = header.is_some() == *verified && (*verified || !honest);
                 findings.require(Rule::ProofsVerify, sound, || {
                     let valid = header.is_some();
@@ -148,7 +148,7 @@ impl Client<'_> {
         match code {
             "busy" => return Some(State::Busy),
             "expired" if honest => {
-                self.case.check_expired(validator, offered.expires, offered.place);
+                self.case.check_expired(validator, offered.transfer.expires(), offered.place);
                 return Some(State::Expired);
             }
             "malformed" | "too_large" | "bad_signature" | "zero_amount" | "unsafe_receiver" if honest => {

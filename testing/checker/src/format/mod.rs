@@ -6,6 +6,7 @@ mod committee;
 mod epochs;
 mod evidence;
 mod genesis;
+mod halves;
 mod history;
 mod parameters;
 mod proposal;

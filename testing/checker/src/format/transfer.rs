@@ -4,6 +4,7 @@ use ed25519_zebra::{Signature, VerificationKeyBytes, batch};
 use rayon::prelude::*;
 use serde::{Deserialize, Deserializer};
 
+use super::halves::{GOES_ON, run_holds};
 use super::{Account, Hash, Hex, Money, ed25519_holds, hash, message};
 
 pub(crate) type Address = [u8; 32];
@@ -15,7 +16,7 @@ const SIGNATURES_PER_BATCH: usize = 128;
 pub(crate) struct Transfer(pub [u8; 160]);
 
 impl Transfer {
-    fn field<const N: usize>(&self, offset: usize) -> [u8; N] {
+    pub(super) fn field<const N: usize>(&self, offset: usize) -> [u8; N] {
         std::array::from_fn(|i| self.0[offset + i])
     }
 
@@ -35,7 +36,7 @@ impl Transfer {
         u64::from_le_bytes(self.field(88))
     }
 
-    fn signed(&self, chain: &Hash) -> Vec<u8> {
+    pub(super) fn signed(&self, chain: &Hash) -> Vec<u8> {
         message("transfer", chain, &self.0[..96])
     }
 
@@ -44,7 +45,19 @@ impl Transfer {
     }
 
     pub(crate) fn leaf(&self) -> Hash {
-        hash(&[&[0], &self.0])
+        hash(&[&[if self.is_half() { 0x80 } else { 0 }], &self.0])
+    }
+
+    fn is_half(&self) -> bool {
+        self.0[159] >= 0x80
+    }
+
+    /// What a block holds in its place if that has this `signature`, unless it is another signature than its own or the half of that.
+    pub(crate) fn held_with(mut self, signature: Option<[u8; 64]>) -> Option<Self> {
+        let Some(signature) = signature else { return Some(self) };
+        let has_r = self.0[96..128] == signature[..32];
+        self.0[96..].copy_from_slice(&signature);
+        (has_r && self.is_half()).then_some(self)
     }
 
     pub(crate) fn is_signed(&self, chain: &Hash) -> bool {
@@ -52,8 +65,20 @@ impl Transfer {
     }
 }
 
-/// The place of the first transfer that lacks its sender's signature.
-pub(crate) fn first_forgery(transfers: &[Transfer], chain: &Hash) -> Option<usize> {
+/// The place of the first transfer that lacks its sender's signature, or that begins a false run of halves.
+pub(crate) fn first_forgery(transfers: &[Transfer], chain: &Hash, protocol: u16) -> Option<usize> {
+    let is_half = |transfer: &Transfer| protocol >= 3 && transfer.is_half();
+    let parts =
+        transfers.chunk_by(|one, next| if is_half(one) { one.0[159] == GOES_ON } else { !is_half(next) });
+    let parts =
+        Vec::from_iter(parts.scan(0, |end, part| Some((std::mem::replace(end, *end + part.len()), part))));
+    parts.into_par_iter().find_map_first(|(start, part)| match is_half(&part[0]) {
+        true => (!run_holds(part, chain)).then_some(start),
+        false => Some(start + first_unsigned(part, chain)?),
+    })
+}
+
+fn first_unsigned(transfers: &[Transfer], chain: &Hash) -> Option<usize> {
     let all_signed = transfers.par_chunks(SIGNATURES_PER_BATCH).all(|chunk| {
         let mut verifier = batch::Verifier::new();
         for transfer in chunk {

@@ -59,7 +59,18 @@ fn transfers() {
         let transfer: Transfer = parse(&case["transfer"]);
         assert_eq!(Hex(transfer.id(&epochs.chain)), parse(&case["id"]));
         assert_eq!(transfer.is_signed(&epochs.chain), case["valid"]);
-        assert_eq!(first_forgery(&[transfer], &epochs.chain).is_none(), case["valid"]);
+        assert_eq!(first_forgery(&[transfer], &epochs.chain, 3).is_none(), case["valid"]);
+    }
+}
+
+#[test]
+fn runs_of_halves() {
+    let (vectors, epochs) = load();
+    let whole: Transfer = parse(&vectors["transfers"][0]["transfer"]);
+    for case in cases(&vectors["runs"]) {
+        let block = [vec![whole], parse(&case["transfers"]), vec![whole]].concat();
+        assert_eq!(first_forgery(&block, &epochs.chain, 3).is_none(), case["valid"], "{}", case["name"]);
+        assert_eq!(first_forgery(&block, &epochs.chain, 2), Some(1), "{}", case["name"]);
     }
 }
 

@@ -19,9 +19,17 @@ pub(crate) enum LoadEntry {
 }
 
 pub(crate) enum Reply {
-    Final { proof_number: u32, index: u32, path: Vec<Hash>, verified: bool, other_signature: bool },
+    Final {
+        proof_number: u32,
+        index: u32,
+        path: Vec<Hash>,
+        verified: bool,
+        other_signature: Option<[u8; 64]>,
+    },
     Expired,
-    Rejected { code: String },
+    Rejected {
+        code: String,
+    },
 }
 
 /// One entry of a `*.blocks.zst`.
@@ -78,7 +86,7 @@ impl Entries {
                 index: self.u32()?,
                 path: self.list()?,
                 verified: self.array()? == [1],
-                other_signature: self.array()? == [1] && self.array::<64>().map(|_| true)?,
+                other_signature: (self.array()? == [1]).then(|| self.array()).transpose()?,
             },
             4 => Reply::Expired,
             _ => {

@@ -114,15 +114,18 @@ impl Writer<'_> {
     }
 
     /// Cuts the slot's slices as its transfers come in at an even rate, and deals them out.
-    fn block(&mut self, slot: Slot, transfers: Vec<Transfer>) -> Result<Block> {
+    fn block(&mut self, slot: Slot, mut transfers: Vec<Transfer>) -> Result<Block> {
         let (chain, parent) = (self.chain, *self.ledger.tip());
         let relays = Relays::new(chain.committee(slot), chain.genesis().parameters.relay_cap_percent);
         let mut seating = relays.seat(|_| true, &mut self.rng);
         let (basis, height) = (Basis::On(parent.id(&chain.id())), parent.height.saturating_sub(3));
         let (mut cut_at, mut packed, mut index, mut clock_ms) = (0.0, 0, 0, 0);
+        // A window's first block begins before its parent is known.
+        let halving = (chain.rules(slot).allows_halves() && !Window::starts_at(slot)).then(|| chain.id());
         while cut_at < self.slot_ms {
-            let (mut packer, numbering) = (Packer::new(height), self.ledger.numbering(height));
-            let arrival = |place: usize| self.slot_ms * place as f64 / transfers.len() as f64;
+            let (mut packer, numbering) = (Packer::halving(height, halving), self.ledger.numbering(height));
+            let (first, count) = (packed, transfers.len());
+            let arrival = |place: usize| self.slot_ms * place as f64 / count as f64;
             cut_at = self.slot_ms.min(cut_at + SLICE_INTERVAL);
             while packed < transfers.len() && arrival(packed) < cut_at {
                 packer.push(&transfers[packed], numbering.as_ref());
@@ -131,6 +134,7 @@ impl Writer<'_> {
                     cut_at = cut_at.min(arrival(packed));
                 }
             }
+            packer.close(&mut transfers[first..packed]);
             let at = (slot - 1) as f64 * self.slot_ms + cut_at;
             clock_ms = chain.genesis().parameters.start_ms + at as u64;
             let redundancy =

@@ -244,4 +244,8 @@ impl Verifier for Meter {
         self.charge(self.batches.cost(transfers.len(), usize::from(!all_valid)));
         all_valid
     }
+
+    fn check_run(&self, run: &[Transfer]) -> bool {
+        self.charge(self.batches.cost(run.len(), 0)).check_run(run)
+    }
 }

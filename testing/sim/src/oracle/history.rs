@@ -92,6 +92,10 @@ impl History {
                 paths.reach("account: emptied");
             }
         }
+        if block.body().transfers().iter().any(Transfer::is_half) {
+            require!(self.epochs.rules(id.slot).allows_halves(), "money", "{header:?} holds halves");
+            paths.reach("block: half signatures");
+        }
         let payers = block.body().transfers().iter().filter(|it| Some(it.payment.sender) != money.issuer);
         if let Some(account) = money.fee_account {
             *balances.entry(account).or_default() += money.fee * payers.count() as u64;
@@ -109,7 +113,11 @@ impl History {
         balances: &mut BTreeMap<Address, u64>,
     ) -> Verdict {
         let payment = &transfer.payment;
-        require!(self.issued.get(id) == Some(transfer), "money", "no client signed {transfer:?}");
+        require!(
+            self.issued.get(id).is_some_and(|it| transfer.stands_for(it)),
+            "money",
+            "no client signed {transfer:?}"
+        );
         require!(self.paid_at.insert(*id, height).is_none(), "money", "{id} is paid twice");
         let timely = (height..=self.last_expiry(height)).contains(&payment.expires);
         require!(timely, "money", "{payment:?} is paid at height {height}");
