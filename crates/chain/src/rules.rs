@@ -161,7 +161,7 @@ impl Rules {
 
     /// Whether a block may hold runs of [halves](crate::halves).
     pub fn allows_halves(&self) -> bool {
-        self.protocol > PROTOCOL
+        self.protocol >= 3
     }
 
     /// Whether a block is invalid if a transfer from the fee account opens an account beyond `max_accounts`.

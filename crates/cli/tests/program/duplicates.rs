@@ -209,3 +209,39 @@ async fn equal_orders_of_two_clients_are_each_paid_from_an_outside_signer() {
     let clients = [exchange.client(), exchange.client()];
     assert_eq!(pay_from_a_module(&exchange, clients).await, 2, "two orders have one receipt");
 }
+
+#[tokio::test]
+async fn half_a_signature_is_enough_to_tell_a_transfer_from_an_equal_payment() {
+    let exchange = Exchange::new();
+    let (client, key, folder) = (exchange.client(), exchange.key(), &exchange.chain.folder);
+    let (mut halved, mut count) = (None, 0);
+    // A window's first block keeps whole signatures.
+    while halved.is_none() {
+        assert!(count < 200, "no block holds halves");
+        let mut batch = Vec::new();
+        for reference in count..count + 8 {
+            batch.push(client.sign(&key, exchange.customer, 250, Reference([reference; 16])).await.unwrap());
+        }
+        count += 8;
+        let receipts = client.submit_batch(&batch).await.into_iter().map(Result::unwrap);
+        halved = batch.into_iter().zip(receipts).find(|(_, receipt)| receipt.transfer.is_half());
+    }
+    let (sent, receipt) = halved.unwrap();
+    let equal = client.sign_prepared(&key, sent.payment);
+    assert_eq!(client.submit(&sent).await.unwrap().transfer, receipt.transfer);
+    assert!(
+        matches!(client.submit(&equal).await, Err(Error::Duplicate(it)) if it.transfer == receipt.transfer)
+    );
+    assert!(matches!(client.submit(&receipt.transfer).await, Err(Error::Invalid(_))));
+    for (transfer, name, status) in [(sent, "own.json", 0), (equal, "equal.json", 3)] {
+        folder.write("saved.json", serde_json::json!(transfer));
+        let run = folder.run(&format!("submit saved.json --receipt {name} --api {}", exchange.api));
+        assert_eq!(run.status.code(), Some(status));
+        folder.write(&format!("found-{name}").replace(".json", ".pending.json"), serde_json::json!(transfer));
+        let id = transfer.id(&folder.chain_id());
+        let run = folder.run(&format!("receipt {id} --receipt found-{name} --api {}", exchange.api));
+        assert_eq!(run.status.code(), Some(status));
+    }
+    folder.ok("verify own.json");
+    assert_eq!(exchange.paid(), u64::from(count));
+}

@@ -275,3 +275,43 @@ fn under_a_cap_the_fee_account_pays_only_in_a_block_that_was_tried_on_its_parent
     let blocks = [(); 2].map(|()| first.next_block(Some(1)).unwrap().body().transfers().to_vec());
     assert_eq!(blocks, [[transfers[1]], [transfers[0]]]);
 }
+
+/// The first window's leader under `protocol`, with its first block open and three transfers in its queue.
+fn with_three_transfers(protocol: u16, footing: fn(BlockId) -> Footing) -> (First, [Transfer; 3]) {
+    let test = TestChain::with_protocol(&[1; 5], protocol);
+    let (me, chain_id) = (test.chain.leader(1), test.chain.id());
+    let transfers = [0, 1, 2].map(|reference| test.transfer(0, 2, 5, reference, 9));
+    let mut bench = Bench::of(test, me);
+    let mut ours = Leader::new(&bench.cx, &bench.committee, 1, 0, &Recovered::default());
+    ours.expect_transfers(&bench.cx, view!(bench));
+    let Bench { cx, peers, .. } = &mut bench;
+    let (place, close_at) = ((1, footing(cx.chain.genesis_block())), cx.now + cx.timing.slot);
+    ours.builder = Some(ours.begin_block(cx, peers, place, close_at, SHAPE));
+    ours.on_own(
+        cx,
+        Traffic::Ordinary,
+        transfers.map(|transfer| Forwarded { forwarder: me, id: transfer.id(&chain_id), transfer }).into(),
+    );
+    (First(bench, ours), transfers)
+}
+
+#[test]
+fn signatures_are_halved_from_protocol_3_on_in_a_block_that_has_had_its_parent_from_the_start() {
+    let above: fn(_) -> _ = |block| Footing::Above(block, None);
+    for (protocol, footing, is_halved) in
+        [(3, above, false), (3, Footing::Ready, true), (2, Footing::Ready, false)]
+    {
+        let (mut first, sent) = with_three_transfers(protocol, footing);
+        let expected = if is_halved { first.0.test.halved(&sent) } else { sent.to_vec() };
+        assert_eq!(first.next_block(Some(1)).unwrap().body().transfers(), expected);
+    }
+}
+
+#[test]
+fn halves_that_were_sent_before_a_stall_are_proposed_again_with_a_true_aggregate() {
+    let (mut first, sent) = with_three_transfers(3, Footing::Ready);
+    let halved = first.0.test.halved(&sent);
+    assert_eq!(first.poll(Some(1)).unwrap().batch.transfers(), halved);
+    first.0.cx.now += first.0.cx.timing.slot + first.0.cx.timing.standstill;
+    assert_eq!(first.poll(Some(1)).unwrap().batch.transfers(), halved);
+}

@@ -1,4 +1,4 @@
-use tidewater_chain::testing::{BALANCE, TestNumbering};
+use tidewater_chain::testing::{BALANCE, TestChain, TestNumbering};
 use tidewater_chain::{Claim, Hash, Signature, Transfer};
 use tidewater_rotor::Packer;
 
@@ -21,7 +21,11 @@ struct Receiver {
 
 impl Receiver {
     fn new() -> Self {
-        let mut bench = Bench::new(&[1; 4]);
+        Self::under(1)
+    }
+
+    fn under(protocol: u16) -> Self {
+        let mut bench = Bench::of(TestChain::with_protocol(&[1; 4], protocol), 0);
         let blocks = bench.empty_blocks(SLOT - 1);
         bench.hold(&blocks);
         Self {
@@ -42,6 +46,18 @@ impl Receiver {
         let mut packer = Packer::new(0);
         transfers.iter().for_each(|transfer| packer.push(transfer, None::<&TestNumbering>));
         self.take_payload(index, last, &Contents::payload(basis, 0, packer))
+    }
+
+    /// A block of one slice of halves.
+    fn take_halves(&mut self, transfers: &[Transfer]) -> Option<Arc<Block>> {
+        let mut packer = Packer::halving(0, Some(self.bench.cx.chain.id()));
+        transfers.iter().for_each(|transfer| packer.push(transfer, None::<&TestNumbering>));
+        packer.close(&mut transfers.to_vec());
+        self.take_payload(0, true, &Contents::payload(self.on(4), 0, packer))
+    }
+
+    fn payments(&self, count: u128) -> Vec<Transfer> {
+        (0..count).map(|reference| self.bench.test.transfer(0, 1, 1, reference, 9)).collect()
     }
 
     /// One transfer between accounts 0 and 1 of the numbering at `height`, with blanks for its reference and signature.
@@ -114,6 +130,31 @@ fn the_block_is_what_succeeds_on_the_parent_that_the_last_slice_names() {
     let block = it.take(2, true, it.on(3), &[small]).unwrap();
     assert_eq!((block.header().parent, block.header().slices), (it.blocks[2].id(), 3));
     assert_eq!(block.body().transfers(), [large, expires_at_4, small]);
+}
+
+#[test]
+fn a_slice_of_halves_makes_a_block_from_protocol_3_on() {
+    for (protocol, count) in [(2, 1), (2, 3), (3, 1), (3, 3), (3, 2050)] {
+        let mut it = Receiver::under(protocol);
+        let sent = it.payments(count);
+        let held = it.take_halves(&sent).map(|block| block.body().transfers().to_vec());
+        assert_eq!(held, (protocol == 3).then(|| it.bench.test.halved(&sent)));
+        assert_eq!(
+            (it.incoming.is_void(), it.signatures),
+            if protocol == 3 { (false, sent.len()) } else { (true, 0) }
+        );
+    }
+}
+
+#[test]
+fn a_half_that_is_forged_or_fails_or_is_packed_as_a_whole_signature_voids_the_block() {
+    let [mut forged, mut failing, mut smuggled] = [3; 3].map(Receiver::under);
+    let [first, second] = forged.payments(2)[..] else { unreachable!() };
+    assert!(forged.take_halves(&[first, Transfer { signature: first.signature, ..second }]).is_none());
+    assert!(failing.take_halves(&[first, second, first]).is_none());
+    let halves = smuggled.bench.test.halved(&[first, second]);
+    assert!(smuggled.take(0, true, smuggled.on(4), &halves).is_none());
+    assert!([forged, failing, smuggled].iter().all(|it| it.incoming.is_void()));
 }
 
 #[test]
