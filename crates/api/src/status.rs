@@ -116,6 +116,9 @@ pub struct Status {
     /// Whether it takes no transfers, and perhaps no blocks, because its disk is nearly full or far behind.
     #[serde(default)]
     pub full_disk: bool,
+    /// Whether the chain goes on faster than a validator can follow. It then leads nothing, relays nothing and takes no transfer.
+    #[serde(default)]
+    pub trailing: bool,
     /// Whether 60% of the stake speaks to it, but has answered none of its pings for 25 slots' time.
     #[serde(default)]
     pub unheard: bool,

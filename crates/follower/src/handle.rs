@@ -113,6 +113,7 @@ impl Handle {
             banned_by_stake: 0,
             hung_disk,
             full_disk: false,
+            trailing: false,
             unheard: false,
             pending: pending as u64,
             stall: None,

@@ -25,6 +25,8 @@ pub enum Mark {
     Voting,
     /// It did so only from this slot on.
     Fenced(Slot),
+    /// Whether it trails, from now on.
+    Trailing(bool),
     /// Clients brought it these transfers, named by [`tag`].
     Submitted(Vec<u64>),
     /// It sent these to a leader.
@@ -80,6 +82,7 @@ fn mark(note: &Note) -> Option<Mark> {
     Some(match note {
         Note::Phase(Phase::Voting) => Mark::Voting,
         Note::Fenced(slot) => Mark::Fenced(*slot),
+        Note::Trailing(trails) => Mark::Trailing(*trails),
         Note::Submitted(ids) => Mark::Submitted(ids.iter().filter_map(tag).collect()),
         Note::Forwarded(ids) => Mark::Forwarded(ids.iter().filter_map(tag).collect()),
         Note::Queued(ids) => Mark::Queued(ids.iter().filter_map(tag).collect()),

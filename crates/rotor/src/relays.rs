@@ -7,7 +7,7 @@ use std::ops::Range;
 
 use rand::Rng;
 use rand::seq::SliceRandom;
-use tidewater_chain::{Committee, Stake, TRANSFER_BYTES, ValidatorId};
+use tidewater_chain::{Committee, Stake, TRANSFER_BYTES, ValidatorId, quorum};
 
 use crate::MAX_PIECE_BYTES;
 use crate::code::{MAX_PIECES, MIN_PIECES};
@@ -68,7 +68,7 @@ impl Relays {
             .filter(|&(id, weight)| weight > 0 && present(id))
             .collect();
         line.shuffle(rng);
-        Seating { line, credits: None }
+        Seating { line, whole: self.weights.iter().sum(), credits: None }
     }
 }
 
@@ -77,11 +77,28 @@ impl Relays {
 pub struct Seating {
     /// Each relay and its weight.
     line: Vec<(ValidatorId, Stake)>,
+    /// The weight of all relays, seated or not.
+    whole: Stake,
     /// How near each relay is to its next extra piece, which is due at 1.
     credits: Option<Vec<f64>>,
 }
 
 impl Seating {
+    /// Unseats those who `ask` for it, in their random order, as far as the others' allowances let them take over. To be called
+    /// before the first deal. Returns how many more of each hundred pieces a fifth of the weight may now hold.
+    pub fn excuse(&mut self, ask: impl Fn(ValidatorId) -> bool) -> u8 {
+        let share = |weight: Stake| weight as f64 / self.whole as f64;
+        let before: Stake = self.line.iter().map(|&(_, weight)| weight).sum();
+        let mut seated = before;
+        self.line.retain(|&(relay, weight)| {
+            let leaves = ask(relay) && share(seated - weight) >= LEAST_SEATED;
+            seated -= if leaves { weight } else { 0 };
+            !leaves
+        });
+        let of_liars = |seated| quorum::SOME_HONEST as f64 / share(seated);
+        (of_liars(seated) - of_liars(before)).round() as u8
+    }
+
     /// Deals out the block's next slice, which has so many `pieces`.
     ///
     /// Each relay gets its exact share of the pieces, rounded up or down. The fraction is carried to the next slice, so that

@@ -75,6 +75,8 @@ pub struct Progress {
     pub caught_up: AtomicBool,
     /// Whether the backend takes its chain to be current.
     serving: AtomicBool,
+    /// Whether it is too slow for the chain, and takes no transfer.
+    trailing: AtomicBool,
     /// Whether it no longer follows the chain.
     pub(crate) is_retired: watch::Sender<bool>,
     disk: Mutex<Disk>,
@@ -98,6 +100,7 @@ impl Progress {
         let progress = Self {
             caught_up: false.into(),
             serving: false.into(),
+            trailing: false.into(),
             is_retired: watch::Sender::new(false),
             disk: Mutex::new(if height == 0 { Disk::Lost } else { Disk::Kept }),
             vigil: Vigil::new(uptime()),
@@ -127,6 +130,16 @@ impl Progress {
     /// Whether it may give answers that a later block could overturn.
     pub fn is_serving(&self) -> bool {
         !self.is_waking() && self.serving.load(SeqCst)
+    }
+
+    /// While the backend is too slow for the chain, clients are sent elsewhere with all that they are waiting for.
+    pub fn set_trailing(&self, trailing: bool) -> anyhow::Result<()> {
+        self.trailing.store(trailing, SeqCst);
+        if trailing { self.notify(Notice::DroppedAll(Admission::CatchingUp)) } else { Ok(()) }
+    }
+
+    pub(crate) fn is_trailing(&self) -> bool {
+        self.trailing.load(SeqCst)
     }
 
     /// The disk has turned out to be old or empty. Only single blocks are given until the backend has caught up.

@@ -13,6 +13,8 @@ pub enum Note {
     Serving(bool),
     /// Whether its peers have banned it, from now on.
     Banned(bool),
+    /// Whether it trails, from now on. Its clients are then to take all that is pending elsewhere.
+    Trailing(bool),
     /// It has waited for its fence, and votes and leads from this slot on.
     Fenced(Slot),
     /// It has trusted its log instead, and votes and leads from this slot on.
@@ -92,6 +94,9 @@ counters! {
     SlotsBrakedByStall "slots_braked_by_stall" "Slots in which we lowered our capacity because nothing was becoming final.",
     SlotsWorkersBehind "slots_workers_behind" "Slots in which our workers had little rest and an overdue job, so that their speed became our capacity.",
     SlotsDiskBehind "slots_disk_behind" "Slots in which we lowered our capacity because a vote was waiting for the disk.",
+    LateBlocks "late_blocks" "Blocks that were notarized while we were far from done with them.",
+    Trailed "trailed" "Times that we began to trail.",
+    WindowsCutShort "windows_cut_short" "Windows of ours that we ended early, because we filled blocks far slower than other leaders.",
     BlockBytes "block_bytes" "Bytes of transfers in the blocks that we led.",
     LeaderBytes "leader_bytes" "Bytes of pieces that we sent to relays as leader.",
     SlicesRepeated "slices_repeated" "Slices of ours that we dealt again, because too few relays had them.",

@@ -16,6 +16,8 @@ enum Life {
 pub(crate) struct Member {
     life: Life,
     paused: bool,
+    /// It has said that it trails, and so counts as crashed.
+    trails: bool,
     /// Its keys have left the committee, so it owes no answers.
     retired: bool,
     /// Whether its log has all its votes, so that it may resume in a stall.
@@ -30,11 +32,11 @@ impl Member {
     }
 
     pub(crate) fn is_voting(&self) -> bool {
-        matches!(self.life, Life::Voting | Life::Back) && self.is_running()
+        matches!(self.life, Life::Voting | Life::Back) && self.is_running() && !self.trails
     }
 
     pub(crate) fn is_back(&self) -> bool {
-        self.life == Life::Back && self.is_running()
+        self.life == Life::Back && self.is_running() && !self.trails
     }
 
     fn is_able(&self) -> bool {
@@ -76,6 +78,7 @@ impl Period {
                 *member = Member {
                     life: Life::Returning,
                     paused: false,
+                    trails: false,
                     remembers,
                     restart: Some((at_us, *disk)),
                     ..*member
@@ -94,6 +97,12 @@ impl Period {
             Line::Fault(Action::Heal) => (self.partitioned, self.disturbed) = (false, false),
             Line::Request(request) => {
                 let member = &mut self.members[request.validator];
+                if let Answer::Progress(progress) = &request.answer
+                    && progress.trailing == Some(!member.trails)
+                {
+                    member.trails = !member.trails;
+                    return true;
+                }
                 let life = match &request.answer {
                     Answer::Progress(progress) if !["voting", "following"].contains(&&*progress.phase) => {
                         return false;
@@ -151,8 +160,14 @@ pub(crate) struct Timeline {
 
 impl Timeline {
     pub(crate) fn new(record: &Record) -> Timeline {
-        let member =
-            Member { life: Life::Back, paused: false, retired: false, remembers: true, restart: None };
+        let member = Member {
+            life: Life::Back,
+            paused: false,
+            trails: false,
+            retired: false,
+            remembers: true,
+            restart: None,
+        };
         let mut now = Period { members: vec![member; record.nodes()], ..Period::default() };
         let newcomers = (0..record.validators).filter(|id| !record.epochs.committee(0).contains(*id));
         newcomers.for_each(|id| now.members[id].life = Life::Dead);

@@ -24,7 +24,7 @@ pub(super) struct History {
     /// Each validator's trace.
     pub(super) traces: Vec<Vec<(Micros, Mark)>>,
     pub(super) load: Range<Micros>,
-    /// For each validator, when it was dead, paused, back but not yet voting, or outside the committee.
+    /// For each validator, when it was dead, paused, back but not yet voting, trailing, or outside the committee.
     pub(super) outages: Vec<Vec<Range<Micros>>>,
     /// When each boundary block was first seen to be final.
     pub(super) boundaries_us: Vec<Micros>,
@@ -59,7 +59,9 @@ impl History {
         history.outages = plan
             .ids()
             .into_par_iter()
-            .map(|id| [history.find_outages(id), history.out_of_office(plan, id)].concat())
+            .map(|id| {
+                [history.find_outages(id), history.trailed(id), history.out_of_office(plan, id)].concat()
+            })
             .collect();
         Ok(history)
     }
@@ -90,6 +92,16 @@ impl History {
     fn out_of_office(&self, plan: &Plan, id: ValidatorId) -> Vec<Range<Micros>> {
         let starts_us = [0].iter().chain(&self.boundaries_us);
         spans(starts_us.enumerate().map(|(epoch, &at_us)| (at_us, plan.stake_in(epoch, id) == 0)))
+    }
+
+    /// When the validator said that it trailed.
+    pub(super) fn trailed(&self, id: ValidatorId) -> Vec<Range<Micros>> {
+        let restarts =
+            self.faults().filter(|(_, it)| matches!(it, Fault::Restart { .. }) && it.victims().contains(&id));
+        let said = self.traces[usize::from(id)].iter().filter_map(|(at_us, mark)| {
+            if let Mark::Trailing(it) = mark { Some((*at_us, *it)) } else { None }
+        });
+        spans(BTreeSet::from_iter(said.chain(restarts.map(|(at_us, _)| (at_us, false)))))
     }
 
     fn find_outages(&self, id: ValidatorId) -> Vec<Range<Micros>> {

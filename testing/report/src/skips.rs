@@ -17,6 +17,8 @@ pub(super) struct Skips {
     pub(super) connected_slots_skipped_percent: Option<f64>,
     pub(super) connected_leaders_skipped_in_a_row: usize,
     pub(super) skipped_leaders: Vec<Skipped>,
+    /// The honest validators that trailed at some time. Their slots do not count meanwhile.
+    pub(super) trailed: Vec<ValidatorId>,
 }
 
 /// A window of which some slots were skipped.
@@ -69,6 +71,7 @@ pub(super) fn measure(plan: &Plan, chain: &Chain, history: &History, finals: &[(
         connected_slots_skipped_percent: skipped_percent(&turns),
         connected_leaders_skipped_in_a_row: longest_run(&turns),
         skipped_leaders,
+        trailed: plan.ids().filter(|&id| plan.is_honest(id) && !history.trailed(id).is_empty()).collect(),
     }
 }
 

@@ -75,7 +75,7 @@ impl Times {
                         times.finalized.insert(claim.slot(), at_us);
                     }
                 }
-                Mark::Voting | Mark::Fenced(_) => {}
+                Mark::Voting | Mark::Fenced(_) | Mark::Trailing(_) => {}
             }
         }
         times

@@ -56,10 +56,11 @@ impl Report {
         );
         let skips = &self.skips;
         let skipped = format!(
-            "{}% of honest slots, and {}% without those of leaders who were cut off; at most {} such leaders in a row",
+            "{}% of honest slots, and {}% without those of leaders who were cut off; at most {} such leaders in a row; {} trailed",
             tenths(skips.honest_slots_skipped_percent),
             tenths(skips.connected_slots_skipped_percent),
-            skips.connected_leaders_skipped_in_a_row
+            skips.connected_leaders_skipped_in_a_row,
+            skips.trailed.len()
         );
         let healed = slots.finality_after_heal_ms.map(|ms| format!("; final {ms:.0} ms after a heal"));
         let timing = format!(

@@ -143,6 +143,8 @@ pub enum Lie {
     Perjure,
     /// Suspects every leader and votes to skip it, but tells only a third, so that only some would skip the window.
     Slander,
+    /// Says now and then that it trails, and relays nothing when it does not, so that the honest are taken for slow.
+    Shirk,
 }
 
 /// The jobs in which a validator can lie. It tells at most one lie in each at a time.

@@ -13,6 +13,9 @@ const SILENCE_US: Micros = 3 * HEARTBEAT_INTERVAL.as_micros() as Micros;
 const OPENING_US: Micros = 2 * SECOND;
 const REOPEN_AFTER_US: Micros = 500 * MS;
 const SHUN_US: Micros = 5 * SECOND;
+/// One that is left again soon after that is shunned so many times as long, up to this.
+const SHUN_GROWTH: Micros = 4;
+const LONGEST_SHUN_US: Micros = 80 * SECOND;
 /// Regions learn of a block at different times, but not this many blocks apart.
 const MAX_LAG_BLOCKS: Height = 2;
 /// The stream in use, and one to turn to at once.
@@ -21,8 +24,10 @@ const WANTED_STREAMS: usize = 2;
 /// How long a transfer may go unanswered before it is sent elsewhere, at the usual slot time.
 const PATIENCE_US: Micros = 1500 * MS;
 const PATIENCE_SLOTS: f64 = 3.75;
-/// That wait grows with each attempt, up to so many times.
-pub const MAX_PATIENCE_FACTOR: u32 = 3;
+/// A first attempt is raced sooner: after half as long again as receipts usually take, but no sooner than this share of the patience.
+const LEAST_RACE_PERCENT: Micros = 60;
+/// The patience grows with each attempt, up to so many times.
+const MAX_PATIENCE_FACTOR: u32 = 3;
 /// The wait after a refusal that names none.
 pub const RETRY_AFTER_US: Micros = 200 * MS;
 
@@ -41,6 +46,9 @@ pub struct Routes {
     first: Route,
     /// A validator whose height stands still for this long is cut off, or the chain has stalled.
     patience_us: Micros,
+    /// About the median of the last few seconds' waits for a receipt, and when that was last moved.
+    usual_us: Micros,
+    usual_at_us: Micros,
 }
 
 #[derive(Default)]
@@ -54,6 +62,8 @@ struct Link {
     rose_us: Micros,
     receipt_us: Micros,
     shunned_until_us: Micros,
+    /// For how long it was last left.
+    left_for_us: Micros,
 }
 
 #[derive(Default, PartialEq)]
@@ -68,13 +78,49 @@ impl Routes {
     /// Among these `validators`, of which one counts as stuck once its height has stood still for `patience_us`.
     pub fn new(validators: &[ValidatorId], patience_us: Micros) -> Self {
         let links = validators.iter().map(|&validator| Link { validator, ..Link::default() });
-        Self { links: links.collect(), first: 0, patience_us }
+        Self { links: links.collect(), first: 0, patience_us, usual_us: 0, usual_at_us: 0 }
     }
 
     /// The shipped clients' rule, for a transfer that had to be sent again: whoever answered is asked first from now on, or
     /// the next if that is the one which was slow.
     pub fn follow(&mut self, answered: Route, was_slow: bool) {
         self.first = (answered + usize::from(was_slow)) % self.links.len();
+    }
+
+    /// How long a transfer may go unanswered after so many `attempts`, before it goes to another validator as well.
+    pub fn patience_after(&self, attempts: u32) -> Micros {
+        match attempts {
+            1 => (self.usual_us * 3 / 2).clamp(self.patience_us * LEAST_RACE_PERCENT / 100, self.patience_us),
+            _ => self.patience_us * Micros::from(attempts.min(MAX_PATIENCE_FACTOR)),
+        }
+    }
+
+    /// A transfer has had its first receipt, `waited_us` after it was first sent.
+    pub fn note_wait(&mut self, now_us: Micros, waited_us: Micros) {
+        // Receipts come by the thousand, so it is time that weighs them.
+        let since_us = now_us.saturating_sub(std::mem::replace(&mut self.usual_at_us, now_us));
+        let step_us = (since_us.min(SECOND) / 8).min(self.usual_us.abs_diff(waited_us));
+        self.usual_us =
+            if waited_us > self.usual_us { self.usual_us + step_us } else { self.usual_us - step_us };
+    }
+
+    /// Its validator says that it is behind, or another has answered first. Says whether that is news, so that all it owes is to go
+    /// elsewhere.
+    pub fn leave(&mut self, route: Route, now_us: Micros) -> bool {
+        let link = &mut self.links[route];
+        let is_news = now_us >= link.shunned_until_us;
+        if is_news {
+            let grown =
+                if now_us < link.shunned_until_us + SHUN_US { link.left_for_us * SHUN_GROWTH } else { 0 };
+            link.left_for_us = grown.clamp(SHUN_US, LONGEST_SHUN_US);
+            link.shunned_until_us = now_us + link.left_for_us;
+        }
+        is_news
+    }
+
+    /// Whether there is a good route to turn to from this one.
+    pub fn has_good_besides(&self, route: Route, now_us: Micros) -> bool {
+        (0..self.links.len()).any(|other| other != route && self.is_good(other, now_us))
     }
 
     fn in_turn(&self) -> impl Iterator<Item = Route> + use<> {
@@ -147,7 +193,7 @@ impl Routes {
     /// Says whether the stream had been working.
     pub fn close(&mut self, route: Route, now_us: Micros) -> bool {
         let link = &mut self.links[route];
-        (link.since_us, link.shunned_until_us) = (now_us, now_us);
+        (link.since_us, link.shunned_until_us) = (now_us, link.shunned_until_us.max(now_us));
         std::mem::take(&mut link.state) == State::Open
     }
 
@@ -199,6 +245,26 @@ mod tests {
         assert_eq!(routes.best(later + REOPEN_AFTER_US, None), Some(1));
         routes.heard(0, later + SECOND, 13);
         assert_eq!(routes.best(later + SECOND, None), Some(0));
+    }
+
+    #[test]
+    fn a_first_attempt_is_raced_later_while_all_receipts_are_late() {
+        let mut routes = two_open();
+        let mut settle_at = |wait_ms: Micros, from_s: Micros| {
+            (0..100).for_each(|block| routes.note_wait(from_s * SECOND + block * 400 * MS, wait_ms * MS));
+            routes.patience_after(1) / MS
+        };
+        assert_eq!(
+            [(500, 100), (800, 140), (3_000, 180), (500, 220)].map(|it| settle_at(it.0, it.1)),
+            [900, 1200, 1500, 900]
+        );
+    }
+
+    #[test]
+    fn one_that_is_left_again_soon_after_its_return_is_shunned_for_longer() {
+        let mut routes = two_open();
+        let news = [0, 4, 6, 25, 40, 45].map(|s| routes.leave(0, T + s * SECOND));
+        assert_eq!(news, [true, false, true, false, true, true]);
     }
 
     #[test]

@@ -92,6 +92,13 @@ fn no_honest_leader_is_skipped_when_a_fifth_is_down_and_the_liars_begin_to_sign_
 }
 
 #[test]
+fn a_slow_third_trails_and_does_not_set_the_size_of_blocks() {
+    let forecast = play(scenario("forecast-slow-third.toml"), 1000, 2).unwrap();
+    let count = |name| forecast.figures["counters"][name].as_u64().unwrap_or(0);
+    assert!(forecast.passed() && count("trailed") == 7 && count("blocks_throttled") < 8, "{forecast}");
+}
+
+#[test]
 fn links_that_are_too_thin_show() {
     let scenario = Scenario { rate: 2000.0, seconds: 2.0, drain_seconds: 2.0, ..scenario("baseline.toml") };
     let ample = play(scenario.clone(), 1000, 1).unwrap();

@@ -333,6 +333,7 @@ async fn status(State(conduct): State<Conduct>) -> Json<Status> {
         banned_by_stake: 0,
         hung_disk: false,
         full_disk: false,
+        trailing: false,
         unheard: false,
         pending: 0,
         stall: None,

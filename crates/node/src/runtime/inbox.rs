@@ -3,7 +3,7 @@
 use std::collections::{BTreeSet, VecDeque};
 use std::iter;
 use std::sync::Arc;
-use std::time::Instant;
+use std::time::{Duration, Instant};
 
 use bytes::Bytes;
 use parking_lot::Mutex;
@@ -56,6 +56,8 @@ struct Queues {
     results: Vec<Event>,
     messages: [FairQueue<Message>; CLASSES.len()],
     clients: VecDeque<Input>,
+    /// Since when every turn has left pieces or forwards behind.
+    unread_since: Option<Instant>,
 }
 
 pub(super) struct Inbox {
@@ -71,7 +73,12 @@ impl Inbox {
     pub(super) fn new(peers: usize, metrics: Arc<Metrics>) -> Self {
         let messages = CLASSES.map(|class| FairQueue::new(peers, class.capacity));
         Self {
-            queues: Mailbox::new(Queues { results: Vec::new(), messages, clients: VecDeque::new() }),
+            queues: Mailbox::new(Queues {
+                results: Vec::new(),
+                messages,
+                clients: VecDeque::new(),
+                unread_since: None,
+            }),
             surplus: Mutex::default(),
             without_epochs: Mutex::default(),
             metrics,
@@ -162,18 +169,26 @@ impl Inbox {
     /// Returns whether the inbox is still open.
     pub(super) fn next_turn(&self, deadline: Instant, lowest: Priority, turn: &mut Vec<Input>) -> bool {
         let last = if lowest == Priority::Live { FORWARDS } else { class_of(lowest) };
-        let is_open = self.queues.take_until(deadline, |Queues { results, messages, clients }| {
-            turn.extend(results.drain(..).map(Input::Event));
-            for (queue, class) in messages.iter_mut().zip(&CLASSES).take(last + 1) {
-                let taken = iter::from_fn(|| queue.pop()).take(class.per_turn);
-                turn.extend(taken.map(|(from, message)| Input::Event(Event::Message { from, message })));
-            }
-            turn.extend(iter::from_fn(|| clients.pop_front()).take(CLIENTS.per_turn));
-            !turn.is_empty()
-        });
+        let is_open =
+            self.queues.take_until(deadline, |Queues { results, messages, clients, unread_since }| {
+                turn.extend(results.drain(..).map(Input::Event));
+                for (queue, class) in messages.iter_mut().zip(&CLASSES).take(last + 1) {
+                    let taken = iter::from_fn(|| queue.pop()).take(class.per_turn);
+                    turn.extend(taken.map(|(from, message)| Input::Event(Event::Message { from, message })));
+                }
+                turn.extend(iter::from_fn(|| clients.pop_front()).take(CLIENTS.per_turn));
+                let are_left = messages[class_of(Priority::Live)..=FORWARDS].iter().any(|it| !it.is_empty());
+                *unread_since = are_left.then(|| unread_since.unwrap_or_else(Instant::now));
+                !turn.is_empty()
+            });
         let surplus = std::mem::take(&mut self.surplus.lock().1);
         turn.extend((!surplus.is_empty()).then_some(Input::Event(Event::Surplus(surplus))));
         is_open
+    }
+
+    /// See [`Event::Links`].
+    pub(super) fn unread(&self) -> Duration {
+        self.queues.put_quietly(|queues| queues.unread_since).map_or(Duration::ZERO, |since| since.elapsed())
     }
 
     pub(super) fn close(&self) {

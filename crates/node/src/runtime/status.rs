@@ -47,6 +47,7 @@ pub(super) fn describe(
         banned_by_stake: status.banned_by_stake,
         hung_disk: status.hung_disk,
         full_disk: false,
+        trailing: status.trailing,
         unheard: status.unheard,
         pending: status.pending as u64,
         stall: status.stall.map(|stall| Stall {
@@ -70,7 +71,7 @@ pub(super) fn describe(
     }
 }
 
-/// Healthy is a validator that serves, votes and is heard, whose disk answers, and whose chain moves. All that reports on it goes by this.
+/// Healthy is a validator that serves, votes, keeps up and is heard, whose disk answers, and whose chain moves. All that reports on it goes by this.
 pub(super) fn check_health(
     status: &validator::Status,
     membership: Membership,
@@ -125,6 +126,8 @@ pub(super) fn check_health(
             Code::Unavailable,
             format!("it hears {heard}% of the stake, and nothing has been final for {seconds} s"),
         ))
+    } else if status.trailing {
+        Err(explain(Code::CatchingUp, "it trails: its machine or its line is too slow for the chain's load"))
     } else if status.phase != validator::Phase::Voting {
         Err(explain(Code::CatchingUp, "it does not vote yet"))
     } else {

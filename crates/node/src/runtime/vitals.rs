@@ -22,6 +22,7 @@ enum Condition {
     Fetching,
     Withholding,
     Stalled,
+    Trailing,
     Moving,
 }
 
@@ -49,6 +50,7 @@ impl Vitals {
             Phase::CatchingUp => Condition::Waiting,
             _ if status.stall.is_some() => Condition::Stalled,
             _ if !status.serving => Condition::Withholding,
+            _ if status.trailing => Condition::Trailing,
             _ => Condition::Moving,
         };
         let before = std::mem::replace(&mut self.condition, condition);
@@ -101,6 +103,13 @@ impl Vitals {
                     "no certificate forms; `tidewater status` says why"
                 );
             }
+            Condition::Trailing => {
+                tracing::warn!(
+                    height,
+                    "too slow for the chain, so it sends clients away; `tidewater status` says more"
+                );
+            }
+            Condition::Moving if before == Condition::Trailing => tracing::info!(height, "it keeps up again"),
             Condition::Moving if before == Condition::Stalled => tracing::info!(height, "the stall is over"),
             Condition::Moving if before == Condition::Banned => tracing::info!(height, "the ban is over"),
             Condition::Moving if before == Condition::HungDisk => {

@@ -5,8 +5,9 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering::SeqCst};
 
 use tidewater_api::{Code, Phase, TransferStatus};
+use tidewater_chain::{Payment, Transfer};
 use tidewater_node::Hooks;
-use tidewater_validator::{Command, Event, Machine, Message, Time, Validator};
+use tidewater_validator::{Command, Event, Machine, Message, Outcome, Time, Validator};
 
 use crate::harness::{Cluster, unshared_socket};
 
@@ -55,6 +56,30 @@ async fn one_that_nobody_hears_is_not_healthy() {
     assert_eq!(cluster.get(0, "/health").await.code(), Code::Unavailable);
     is_mute.store(false, SeqCst);
     cluster.wait_for(0, |status| status.healthy).await;
+}
+
+#[tokio::test]
+async fn one_that_trails_is_not_healthy_and_hands_back_what_it_owes_until_it_keeps_up() {
+    let is_of_a_block = |event: &Event| {
+        use Message::{Block, Piece, Relay, RepairedPiece};
+        let is_work = matches!(event, Event::Done(Outcome::Hashed(..)));
+        is_work
+            || matches!(
+                event,
+                Event::Message { message: Block(_) | Piece(_) | Relay { .. } | RepairedPiece(_), .. }
+            )
+    };
+    let (cluster, is_starved) = with_one_that(is_of_a_block).await;
+    let transfer = cluster.transfer(0, 0, 1).await;
+    is_starved.store(true, SeqCst);
+    let (owed, status) =
+        tokio::join!(cluster.submit(0, &transfer), cluster.wait_for(0, |status| status.trailing));
+    assert_eq!((owed.code(), status.healthy), (Code::CatchingUp, false));
+    let forged = Transfer { payment: Payment { amount: 2, ..transfer.payment }, ..transfer };
+    assert_eq!(cluster.submit(0, &forged).await.code(), Code::CatchingUp, "no signature is checked");
+    is_starved.store(false, SeqCst);
+    cluster.wait_for(0, |status| status.healthy).await;
+    assert!(matches!(cluster.submit(0, &transfer).await.json(), TransferStatus::Final { .. }));
 }
 
 #[tokio::test]

@@ -114,3 +114,18 @@ fn carrying_fractions_gives_many_tiny_stakes_no_more_than_their_share() {
     }
     assert!(tiny.iter().all(|&pieces| pieces < 100 * 256 * 6 / 100), "{tiny:?} for a twentieth of the stake");
 }
+
+#[test]
+fn those_who_ask_are_excused_while_three_fifths_stay_seated() {
+    let relays = relays(&[1; 8], None);
+    for (absent, asking, seated, liars_gain) in
+        [(0, 0, 8, 0), (0, 2, 6, 7), (0, 8, 5, 12), (2, 8, 5, 5), (4, 8, 4, 0)]
+    {
+        let mut rng = rng(asking.into());
+        let mut seating = relays.seat(|relay| relay < 8 - absent, &mut rng);
+        assert_eq!(seating.excuse(|relay| relay < asking), liars_gain);
+        let hands = seating.deal(240, &mut rng);
+        assert_eq!(hands.len(), seated);
+        assert!(asking == 8 || hands.iter().all(|&(relay, _)| relay >= asking));
+    }
+}

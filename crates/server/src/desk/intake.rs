@@ -92,6 +92,9 @@ impl Intake {
     }
 
     fn submit(&self, waiters: Vec<Waiter>) {
+        if self.node.is_trailing() {
+            return waiters.into_iter().for_each(|waiter| waiter.answer(Outcome::rejected(Code::CatchingUp)));
+        }
         let (batch, signed) = check(&self.node, waiters);
         if signed.is_empty() {
             return;

@@ -247,6 +247,11 @@ impl Scrape {
 
     /// Adds the gauges of a validator's part in consensus.
     pub fn voting(&mut self, status: &Status) {
+        self.gauge(
+            "trailing",
+            "1 while it is too slow for the chain, and is routed around",
+            status.trailing.into(),
+        );
         let is_released = status.membership == Some(Membership::Released);
         let is_retired = status.membership.is_some_and(Membership::has_left);
         let is_joining = status.membership == Some(Membership::Joining);

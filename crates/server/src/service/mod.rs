@@ -106,6 +106,10 @@ impl Service {
         self.height() < self.passed_on.load(SeqCst)
     }
 
+    pub(crate) fn is_trailing(&self) -> bool {
+        self.progress.is_trailing()
+    }
+
     pub(crate) fn is_retired(&self) -> bool {
         *self.progress.is_retired.borrow()
     }

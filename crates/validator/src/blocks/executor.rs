@@ -101,6 +101,9 @@ impl Executor {
     pub(crate) fn on_hashed(&mut self, cx: &mut Context, slot: Slot, index: u8, batch: Arc<Batch>) {
         let Some(incoming) = self.incoming.get_mut(&slot) else { return };
         self.outputs.push_back(Output::SliceSeen(slot, batch.clone()));
+        if self.held.has_notarized(slot) {
+            incoming.on_notarized(cx, slot);
+        }
         incoming.on_hashed(cx, slot, index, batch);
         self.advance(cx, slot);
     }
@@ -332,6 +335,7 @@ impl Executor {
             cx.effects.spare_checks(Source::Fetched(block));
             self.await_checks(cx, block, 0);
         }
+        self.incoming.entry(block.slot).and_modify(|incoming| incoming.on_notarized(cx, block.slot));
         self.advance(cx, block.slot);
     }
 

@@ -40,7 +40,7 @@ impl Collectors {
             // However few collect, the next leader is to see for itself which block it must build on.
             let slot = votes[votes.len() - 1].vote.slot();
             let to = ValidatorSet::from_iter(seats(cx, slot).chain([cx.chain.leader(slot + 1)]));
-            cx.effects.send_all(Recipients::Many(in_order(peers, &to)), Message::votes(votes));
+            cx.effects.send_all(Recipients::Many(in_order(cx, peers, &to)), Message::votes(votes));
         }
         self.entrusted.extend(votes.iter().map(|&signed| (cx.now, signed)));
         true
@@ -62,7 +62,7 @@ impl Collectors {
         match votes.first().filter(|_| votes.iter().all(|it| can_wait(cx, outlook, it.vote))) {
             Some(first) => {
                 let to = cx.coming_leaders(first.vote.slot(), BUNDLE_COLLECTORS).collect();
-                cx.effects.send_all(Recipients::Many(in_order(peers, &to)), Message::votes(&votes));
+                cx.effects.send_all(Recipients::Many(in_order(cx, peers, &to)), Message::votes(&votes));
                 Vec::new()
             }
             None => votes,
@@ -86,11 +86,13 @@ fn seats(cx: &Context, slot: Slot) -> impl Iterator<Item = ValidatorId> {
 
 /// Those who collect the votes of `slot`, without us.
 pub(crate) fn of(cx: &Context, peers: &Peers, slot: Slot) -> Arc<[ValidatorId]> {
-    in_order(peers, &seats(cx, slot).collect())
+    in_order(cx, peers, &seats(cx, slot).collect())
 }
 
-fn in_order(peers: &Peers, seated: &ValidatorSet) -> Arc<[ValidatorId]> {
-    peers.all().iter().copied().filter(|&peer| seated.contains(peer)).collect()
+/// One that trails is left out. Its seat stays empty, as a dead one's does, for not all know of it.
+fn in_order(cx: &Context, peers: &Peers, seated: &ValidatorSet) -> Arc<[ValidatorId]> {
+    let collects = |&peer: &ValidatorId| seated.contains(peer) && !peers.presence().trails(cx.now, peer);
+    peers.all().iter().copied().filter(collects).collect()
 }
 
 /// To whom our word goes. A collector's also brings the seal to some near it, for the leader takes 30 ms to send it to 1,200.

@@ -9,7 +9,7 @@ use tidewater_votor::SKIP_AHEAD_WINDOWS;
 
 use super::collectors;
 use super::outlook::Outlook;
-use crate::context::Context;
+use crate::context::{Context, Lateness};
 use crate::paced::Paced;
 use crate::peers::Peers;
 use crate::policy::consensus::{ANNOUNCED_WINDOWS, HAIL_TICKS};
@@ -20,6 +20,8 @@ use crate::{Message, Recipients, Time};
 pub(super) struct Heartbeat {
     to_all_at: Time,
     to_collectors_at: Time,
+    /// When to say again that we are late.
+    trailing_at: Time,
 }
 
 impl Heartbeat {
@@ -57,6 +59,27 @@ impl Heartbeat {
             self.to_collectors_at = next;
             cx.effects.send_all(Recipients::Many(collectors::of(cx, peers, slot)), vec![Message::Ready]);
         }
+    }
+
+    /// Tells those who would give us work: the coming leaders, and all voters if we are a collector.
+    pub(super) fn announce_trailing(
+        &mut self,
+        cx: &mut Context,
+        peers: &Peers,
+        outlook: Outlook,
+        to_all: &mut Paced,
+    ) {
+        if cx.lateness == Lateness::OnTime || cx.now < self.trailing_at {
+            return;
+        }
+        self.trailing_at = cx.now + cx.timing.word_after_word;
+        let slot = outlook.votor.ready_window().first();
+        if !cx.has_long_fan_outs(outlook.votor.committee()) || collectors::include_us(cx, slot) {
+            return to_all.send(cx, peers, vec![Message::Trailing]);
+        }
+        let leaders: ValidatorSet = cx.coming_leaders(slot, ANNOUNCED_WINDOWS).collect();
+        let to = Recipients::Many(leaders.iter().filter(|&leader| leader != cx.me).collect());
+        cx.effects.send_all(to, vec![Message::Trailing]);
     }
 
     /// We are silent until our fence, so the windows just after it would be skipped before we had voted again. The leaders

@@ -69,8 +69,9 @@ fn a_leader_whose_ledger_lags_gives_up_its_window_only_once_the_epoch_has_a_fina
             bench.certify(Claim::Notar(BlockId { slot: FIRST, ..boundary }));
             bench.certify(Claim::Final(FIRST));
         }
-        bench.consensus.note_lag(bench.cx.now, true);
+        bench.trailing.tick(&mut bench.cx, bench.consensus.votor(), true);
         bench.wait(bench.cx.timing.standstill);
+        bench.trailing.tick(&mut bench.cx, bench.consensus.votor(), true);
         (0..4).for_each(|id| bench.peers.hear(bench.cx.now, id));
         bench.peers.survey(&mut bench.cx);
         bench.consensus.watch_leaders(&mut bench.cx, &bench.peers, FIRST, |_, _| Default::default());

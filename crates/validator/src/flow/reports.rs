@@ -5,7 +5,7 @@ use std::collections::BTreeMap;
 
 use tidewater_chain::{Committee, Stake, ValidatorId, ValidatorSet};
 
-use crate::context::Context;
+use crate::context::{Context, Lateness};
 use crate::policy::flow::FOLLOWED_PERCENT;
 use crate::view::View;
 use crate::{Message, Recipients, Report, Time};
@@ -27,7 +27,7 @@ impl Reports {
 
     /// Whether our `capacity` has moved too far to wait for the next slot's report.
     pub(super) fn is_news(&self, cx: &Context, capacity: u32) -> bool {
-        self.latest.get(&cx.me).is_some_and(|&(last, at)| {
+        self.latest.get(&cx.me).filter(|_| cx.lateness == Lateness::OnTime).is_some_and(|&(last, at)| {
             capacity.abs_diff(last.capacity) > capacity.min(last.capacity) / 4
                 && cx.now >= at + cx.timing.behind
         })
@@ -35,6 +35,8 @@ impl Reports {
 
     /// Tells the coming leaders, unless all is well and was so the last time.
     pub(super) fn send(&mut self, cx: &mut Context, view: View, report: Report) {
+        // Blocks that do not wait for us need not fit us.
+        let report = if cx.lateness == Lateness::OnTime { report } else { Report::WELL };
         let is_well = |it: &Report| it.capacity as usize >= cx.block_limit() && it.lost_percent == 0;
         let is_news = !(is_well(&report) && self.latest.get(&cx.me).is_none_or(|(last, _)| is_well(last)));
         self.note(cx.now, cx.me, report);

@@ -8,7 +8,7 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 
 use tidewater_chain::{Delivery, SliceHeader, Slot, ValidatorId, quorum};
-use tidewater_rotor::{CodedSlice, Piece, Relays, Seating};
+use tidewater_rotor::{CodedSlice, Piece, Redundancy, Relays, Seating};
 
 use super::echoes::{Echo, Echoes};
 use crate::context::Context;
@@ -29,6 +29,8 @@ struct Hand {
 pub(super) struct Dealer {
     relays: Relays,
     seating: Option<Seating>,
+    /// See [`Seating::excuse`].
+    liars_gain_percent: u8,
     /// By when each must have left.
     being_coded: BTreeMap<(Slot, u8), Time>,
     waiting: BTreeMap<Time, Vec<(ValidatorId, Vec<Message>)>>,
@@ -38,7 +40,7 @@ pub(super) struct Dealer {
 impl Dealer {
     pub(super) fn new(relays: Relays) -> Self {
         let (being_coded, waiting, echoes) = Default::default();
-        Self { relays, seating: None, being_coded, waiting, echoes }
+        Self { relays, seating: None, liars_gain_percent: 0, being_coded, waiting, echoes }
     }
 
     /// Lines up the relays for a new block.
@@ -51,7 +53,14 @@ impl Dealer {
             let is_spared = others_can && peers.is_in_household(relay);
             !is_spared && (relay == me || !informed || presence.is_heard(now, relay))
         };
-        self.seating = Some(self.relays.seat(present, &mut cx.rng));
+        let mut seating = self.relays.seat(present, &mut cx.rng);
+        self.liars_gain_percent = seating.excuse(|relay| presence.trails(now, relay));
+        self.seating = Some(seating);
+    }
+
+    /// What keeps the margin of `redundancy`, now that liars may hold more of the seats.
+    pub(super) fn redundancy(&self, redundancy: Redundancy) -> Redundancy {
+        redundancy.despite_loss(self.liars_gain_percent)
     }
 
     /// Says by when a slice that is being coded must have left.

@@ -17,6 +17,8 @@ struct Peer {
     probed_at: Option<Time>,
     /// From which slot it last said that it would be back, and when.
     returning: Option<(Slot, Time)>,
+    /// Until when its word that it trails holds.
+    trails_until: Time,
     round_trip: Option<(Duration, Time)>,
     pinged_at: Option<Time>,
     /// When the first ping since its last pong was sent.
@@ -82,6 +84,15 @@ impl Presence {
 
     pub(super) fn on_returning(&mut self, now: Time, peer: ValidatorId, from: Slot) {
         self.peers[peer].returning = Some((from, now));
+    }
+
+    pub(super) fn on_trailing(&mut self, now: Time, peer: ValidatorId) {
+        self.peers[peer].trails_until = now + self.timing.silence;
+    }
+
+    /// Whether `peer` has lately said that it trails. Only the coming leaders are told, unless it collects votes.
+    pub(crate) fn trails(&self, now: Time, peer: ValidatorId) -> bool {
+        now < self.peers[peer].trails_until
     }
 
     /// Takes an epoch's waits, but for the silence, which [`Self::survey`] sets.

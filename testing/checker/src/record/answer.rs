@@ -36,6 +36,8 @@ pub(crate) enum Answer {
 pub(crate) struct Progress {
     pub phase: String,
     serving: Option<bool>,
+    /// `/health` does not say.
+    pub trailing: Option<bool>,
     pub height: u64,
     /// The slot of its last final block, and the highest that it knows to be final. `/health` has neither.
     pub slot: Option<u64>,

@@ -15,6 +15,7 @@ mod perjure;
 mod pester;
 mod relapse;
 mod rummage;
+mod shirk;
 mod slander;
 mod tail;
 
@@ -142,6 +143,7 @@ impl Aimed {
             Lie::Rummage => Box::new(rummage::Rummage),
             Lie::Perjure => Box::new(perjure::Perjure),
             Lie::Slander => Box::new(slander::Slander),
+            Lie::Shirk => Box::new(shirk::Shirk::default()),
             Lie::Relapse => Box::new(relapse::Relapse::default()),
             _ => Box::new(loiter::Loiter::default()),
         };

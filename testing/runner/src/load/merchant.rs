@@ -11,7 +11,7 @@ use tidewater_report::record::Entry;
 use tidewater_scenario::clock::{MS, Micros, SECOND};
 use tidewater_scenario::plan::Plan;
 use tidewater_scenario::retries::{Reason, Retries};
-use tidewater_scenario::routes::{MAX_PATIENCE_FACTOR, RETRY_AFTER_US, Route, Routes, patience_us};
+use tidewater_scenario::routes::{RETRY_AFTER_US, Route, Routes, patience_us};
 
 use super::schedule::Scheduled;
 
@@ -29,7 +29,8 @@ pub(super) struct Merchant {
     region: u8,
     /// See [`tidewater_scenario::Scenario::leave_liars`].
     leaves_home: bool,
-    patience_us: Micros,
+    /// Its home lies, and is not left for being outrun.
+    is_loyal: bool,
     offered: u32,
     proofs: u32,
     /// How many transfers have no definitive answer.
@@ -42,7 +43,10 @@ pub(super) struct Merchant {
 struct Sent {
     number: u32,
     transfer: Transfer,
+    offered_us: Micros,
     attempts: u32,
+    /// Where its first attempt went, if that has had no answer in time.
+    raced: Option<Route>,
     stage: Stage,
     /// When its stage runs out. Alarms for other times are stale.
     alarm_us: Micros,
@@ -74,7 +78,7 @@ impl Merchant {
             journal: Vec::new(),
             region: part.region as u8,
             leaves_home: plan.scenario.leave_liars && !plan.is_honest(part.validators[0]),
-            patience_us,
+            is_loyal: !plan.is_honest(part.validators[0]),
             offered: 0,
             proofs: 0,
             owed: 0,
@@ -102,8 +106,15 @@ impl Merchant {
                 region: self.region,
                 transfer,
             });
-            let sent =
-                Sent { number: self.offered, transfer, attempts: 0, stage: Stage::Answered, alarm_us: 0 };
+            let sent = Sent {
+                number: self.offered,
+                transfer,
+                offered_us: now_us,
+                attempts: 0,
+                raced: None,
+                stage: Stage::Answered,
+                alarm_us: 0,
+            };
             self.sent.insert(id, sent);
             (self.offered, self.owed) = (self.offered + 1, self.owed + 1);
             self.send_or_queue(id, route, now_us);
@@ -126,6 +137,7 @@ impl Merchant {
         match self.sent.get(&id).filter(|sent| sent.alarm_us == alarm_us).map(|sent| sent.stage) {
             Some(Stage::Asked(route)) => {
                 self.routes.timed_out(route, now_us);
+                self.sent.entry(id).and_modify(|sent| sent.raced = (sent.attempts == 1).then_some(route));
                 let is_held = self.routes.keeps_up(route);
                 self.enter(id, if is_held { Stage::unanswered_by(route) } else { Stage::STRANDED }, 0);
             }
@@ -155,7 +167,7 @@ impl Merchant {
         };
         sent.attempts += 1;
         self.outboxes[route].push(sent.transfer);
-        let alarm_us = now_us + self.patience_us * u64::from(sent.attempts.min(MAX_PATIENCE_FACTOR));
+        let alarm_us = now_us + self.routes.patience_after(sent.attempts);
         let entry =
             Entry::Sent { number: sent.number, at_us: now_us, validator: self.routes.validator(route) };
         self.record(&entry);
@@ -179,6 +191,13 @@ impl Merchant {
         self.outboxes[route].clear();
         self.record(&Entry::Lost { at_us: now_us, validator: self.routes.validator(route), reason });
         self.strand(&[Stage::Asked(route), Stage::unanswered_by(route)]);
+    }
+
+    /// See [`Routes::leave`].
+    fn leave(&mut self, route: Route, now_us: Micros) {
+        if self.routes.leave(route, now_us) {
+            self.strand(&[Stage::Asked(route), Stage::unanswered_by(route)]);
+        }
     }
 
     fn strand(&mut self, stages: &[Stage]) {
@@ -212,7 +231,9 @@ impl Merchant {
     ) {
         let (Inclusion { id, index, path, signature, .. }, validator) =
             (receipt, self.routes.validator(route));
-        let Some(&Sent { number, stage, attempts, .. }) = self.sent.get(&id) else { return };
+        let Some(&Sent { number, stage, attempts, offered_us, raced, .. }) = self.sent.get(&id) else {
+            return;
+        };
         self.record(&Entry::Final {
             number,
             at_us,
@@ -225,10 +246,16 @@ impl Merchant {
         });
         if verified {
             self.routes.gave_receipt(route, at_us);
-            if self.leaves_home && attempts > 1 && stage != Stage::Answered {
-                self.routes.follow(route, stage != Stage::Asked(route));
-            }
             self.settle(id, at_us);
+            if stage == Stage::Answered {
+                return;
+            }
+            self.routes.note_wait(at_us, at_us.saturating_sub(offered_us));
+            if self.leaves_home && attempts > 1 {
+                self.routes.follow(route, stage != Stage::Asked(route));
+            } else if let Some(outrun) = raced.filter(|&it| it != route && !self.is_loyal) {
+                self.leave(outrun, at_us);
+            }
         }
     }
 
@@ -254,6 +281,10 @@ impl Merchant {
         } else if stage == Stage::Asked(route) {
             let wait_us = after_ms.map_or(RETRY_AFTER_US, |_| u64::from(retry_after_ms) * MS);
             self.enter(id, Stage::Refused { avoid: (code != Code::Busy).then_some(route) }, at_us + wait_us);
+            if code == Code::CatchingUp && self.routes.has_good_besides(route, at_us) {
+                self.enter(id, Stage::STRANDED, 0);
+                self.leave(route, at_us);
+            }
         }
     }
 

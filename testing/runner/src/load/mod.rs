@@ -164,6 +164,7 @@ fn observers(context: &Arc<Context>) -> JoinSet<()> {
         let near = |host: &&usize| plan.hosts[**host].region == Some(plan.role(validator).region);
         if context.load_hosts.iter().find(near).or(context.load_hosts.first()) == Some(&context.host) {
             tasks.spawn(observe::watch(context.clone(), validator));
+            tasks.spawn(observe::watch_trailing(context.clone(), validator));
         }
     }
     tasks.spawn(observe::sample(context.clone()));

@@ -25,6 +25,7 @@ use crate::http::{Lines, is_back};
 
 const MIN_WATCHED: usize = 3;
 const REWATCH_AFTER: Duration = Duration::from_millis(200);
+const TRAILING_POLL: Duration = Duration::from_millis(400);
 /// Over all hosts together.
 const SAMPLES_PER_S: f64 = 30.0;
 const STREAM_FOR: Duration = Duration::from_secs(3);
@@ -56,6 +57,18 @@ pub(super) fn watched(plan: &Plan) -> Vec<ValidatorId> {
         }
     }
     watched
+}
+
+/// Records a validator's status whenever it begins or ceases to trail, for it counts among the crashed meanwhile.
+pub(super) async fn watch_trailing(context: Arc<Context>, validator: ValidatorId) {
+    let mut trails = false;
+    loop {
+        sleep(TRAILING_POLL).await;
+        if context.api.status(validator).await.is_some_and(|status| status.trailing != trails) {
+            let (_, body) = context.ask(Purpose::Sample, validator, "/v1/status".to_owned()).await;
+            trails = body["trailing"].as_bool().unwrap_or(trails);
+        }
+    }
 }
 
 /// Records a validator's events, for ever.

@@ -76,6 +76,9 @@ pub(crate) const UPHEAVAL_SEEDS: Range<u64> = 8_000_000..9_000_000;
 /// In all of these, and in no others, retired keys come back to mislead a sleeper. See [`haunting`].
 pub(crate) const HAUNTED_SEEDS: Range<u64> = 9_000_000..10_000_000;
 
+/// As [`MANGLE_SEEDS`], but the liars [shirk](Lie::Shirk).
+const SHIRK_SEEDS: Range<u64> = 57_000_000..58_000_000;
+
 /// Each of these has the plan of the seed that is this range's start lower, on protocol 3. If its committee changes, half
 /// begin on that seed's protocol, and upgrade.
 pub(crate) const PROTOCOL_3_SEEDS: Range<u64> = 3_000_000_000..4_000_000_000;
@@ -92,7 +95,9 @@ impl Plan {
         } else if PROTOCOL_3_SEEDS.contains(&seed) {
             return Self::draw_for_protocol_3(seed);
         } else if MANGLE_SEEDS.contains(&seed) {
-            return Self::draw_mangled(seed);
+            return Self::draw_with_lie(seed, Lie::Mangle);
+        } else if SHIRK_SEEDS.contains(&seed) {
+            return Self::draw_with_lie(seed, Lie::Shirk);
         } else if MONEY_SEEDS.contains(&seed) {
             return Self::draw_with_money(seed);
         } else if EPOCH_SEEDS.contains(&seed) {
@@ -212,7 +217,7 @@ impl Plan {
     }
 
     /// The plan of some other seed that has liars. Joins and long stalls reach the most handlers, so many are of those.
-    fn draw_mangled(seed: u64) -> Self {
+    fn draw_with_lie(seed: u64, lie: Lie) -> Self {
         let rng = &mut seed::rng(seed, "mangle", 0);
         let others = match rng.random_range(0..100) {
             0 => CRAWL_SEEDS,
@@ -222,7 +227,7 @@ impl Plan {
         };
         let suits = |it: &Self| it.lie.is_some() && !it.has_pile();
         let mut plans = std::iter::repeat_with(|| Self::draw(rng.random_range(others.clone())));
-        Self { seed, lie: Some(Lie::Mangle), ..plans.find(suits).expect("there is no end to them") }
+        Self { seed, lie: Some(lie), ..plans.find(suits).expect("there is no end to them") }
     }
 
     /// The plan of some other seed, with rules of money.

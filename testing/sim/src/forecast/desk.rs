@@ -35,12 +35,14 @@ pub(super) struct Desk {
     /// The numbers that each merchant is waiting for.
     owed: BTreeMap<u16, HashSet<u32>>,
     pub(super) replies: Vec<Reply>,
+    /// Its validator trails.
+    pub(super) is_closed: bool,
 }
 
 impl Desk {
     pub(super) fn new() -> Self {
         let (free_at, submitted, owed, replies) = Default::default();
-        Self { orders: Agenda::new(), free_at, submitted, owed, replies }
+        Self { orders: Agenda::new(), free_at, submitted, owed, replies, is_closed: false }
     }
 
     pub(super) fn next_at(&self) -> Nanos {
@@ -62,6 +64,25 @@ impl Desk {
             } else {
                 self.replies.push(Reply { at, merchant, number, verdict: Some(verdict) });
             }
+        }
+    }
+
+    /// Turns away all that has come by `now`, unchecked, and says how many that is.
+    pub(super) fn refuse_batch(&mut self, now: Nanos) -> usize {
+        let (before, verdict) = (self.replies.len(), Some(Admission::CatchingUp));
+        while let Some((_, Order { merchant, number, .. })) = self.orders.pop_by(now) {
+            self.replies.push(Reply { at: now, merchant, number, verdict });
+        }
+        self.replies.len() - before
+    }
+
+    /// One that trails hands back all that it owes.
+    pub(super) fn set_trailing(&mut self, at: Nanos, trails: bool) {
+        self.is_closed = trails;
+        for (&merchant, owed) in self.owed.iter_mut().filter(|_| trails) {
+            let (mut numbers, verdict) = (Vec::from_iter(owed.drain()), Some(Admission::CatchingUp));
+            numbers.sort_unstable();
+            self.replies.extend(numbers.into_iter().map(|number| Reply { at, merchant, number, verdict }));
         }
     }
 

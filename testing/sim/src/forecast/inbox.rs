@@ -44,11 +44,13 @@ pub(super) struct Inbox<T> {
     classes: [(VecDeque<(T, usize)>, usize); CLASSES.len()],
     /// Whose turn it is, and how many it has had.
     turn: (usize, usize),
+    /// Since when pieces or forwards have waited without a break.
+    pub(super) unread_since: Option<Nanos>,
 }
 
 impl<T> Inbox<T> {
     pub(super) fn new() -> Self {
-        Self { classes: Default::default(), turn: (0, 0) }
+        Self { classes: Default::default(), turn: (0, 0), unread_since: None }
     }
 
     pub(super) fn is_empty(&self) -> bool {
@@ -64,6 +66,11 @@ impl<T> Inbox<T> {
             *held += datagrams;
         }
         has_room
+    }
+
+    pub(super) fn note_unread(&mut self, now: Nanos) {
+        self.unread_since =
+            self.unread_since.or(Some(now)).filter(|_| self.classes[1].1 + self.classes[2].1 > 0);
     }
 
     pub(super) fn pop(&mut self) -> Option<T> {

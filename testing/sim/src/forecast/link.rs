@@ -137,7 +137,9 @@ impl Link {
     /// What the validator is told of its links.
     pub(super) fn read(&mut self, now: Nanos) -> Event {
         let unsent = self.queue.live_wait(Duration::from_nanos(now)).unwrap_or_default();
-        Event::Links { unsent, deliveries: self.meter.read() }
+        let unread =
+            Duration::from_nanos(self.inbox.unread_since.map_or(0, |since| now.saturating_sub(since)));
+        Event::Links { unsent, unread, deliveries: self.meter.read() }
     }
 
     /// The session of a `run` that is leaving, and the counter of its first datagram.
@@ -230,7 +232,7 @@ impl Link {
                 diary.dropped_in += datagrams as u64;
             }
         }
-        self.inbox.pop()
+        self.inbox.pop().inspect(|_| self.inbox.note_unread(now))
     }
 
     fn read_run(&mut self, at: Nanos, run: &Run<Datagram>, processors: &mut Processors, diary: &mut Diary) {

@@ -3,9 +3,8 @@
 use std::collections::BTreeMap;
 
 use tidewater_chain::{Height, ValidatorId};
-use tidewater_scenario::clock::Micros;
 use tidewater_scenario::retries::{Reason, Retries};
-use tidewater_scenario::routes::{MAX_PATIENCE_FACTOR, RETRY_AFTER_US, Route, Routes, patience_us};
+use tidewater_scenario::routes::{RETRY_AFTER_US, Route, Routes, patience_us};
 use tidewater_scenario::seed;
 use tidewater_validator::Admission;
 
@@ -50,6 +49,8 @@ struct Sent {
     state: State,
     expires: Height,
     attempts: u32,
+    /// Where its first attempt went, if that has had no answer in time.
+    raced: Option<Route>,
     /// When its state runs out. Alarms for other times are stale.
     alarm: Nanos,
     is_final: bool,
@@ -61,7 +62,6 @@ pub(super) struct Merchant<'a> {
     routes: Routes,
     /// The streams that are open or opening, each with the life of its validator once that has spoken.
     streams: BTreeMap<Route, Option<usize>>,
-    patience_us: Micros,
     /// When each transfer is meant to be sent.
     schedule: Vec<Nanos>,
     sent: Vec<Sent>,
@@ -86,7 +86,6 @@ impl<'a> Merchant<'a> {
             number,
             routes: Routes::new(&part.validators, patience_us),
             streams,
-            patience_us,
             schedule,
             sent,
             oldest_owed: 0,
@@ -134,7 +133,14 @@ impl<'a> Merchant<'a> {
         let route = self.routes.best(now / US, None);
         while let Some(&at) = self.schedule.get(self.sent.len()).filter(|&&at| at < end) {
             let expires = self.height as Height + self.stage.plan.scenario.expiry_blocks;
-            self.sent.push(Sent { state: STRANDED, expires, attempts: 0, alarm: 0, is_final: false });
+            self.sent.push(Sent {
+                state: STRANDED,
+                expires,
+                attempts: 0,
+                raced: None,
+                alarm: 0,
+                is_final: false,
+            });
             self.send_or_queue(self.sent.len() as u32 - 1, route, at);
         }
         while let Some((alarm, number)) = self.alarms.pop_by(now) {
@@ -182,7 +188,7 @@ impl<'a> Merchant<'a> {
     }
 
     fn on_reply(&mut self, at: Nanos, route: Route, number: u32, verdict: Option<Admission>) {
-        let Sent { state, is_final, .. } = self.sent[number as usize];
+        let Sent { state, is_final, raced, .. } = self.sent[number as usize];
         let is_settled = verdict.is_none_or(|it| matches!(it, Admission::Settled { .. }));
         if is_settled && is_final {
             self.routes.gave_receipt(route, at / US);
@@ -190,6 +196,11 @@ impl<'a> Merchant<'a> {
         if is_settled && !matches!(state, State::Answered(_)) {
             let wait = is_final.then(|| at - self.schedule[number as usize]);
             self.sent[number as usize].state = State::Answered(wait);
+            wait.inspect(|wait| self.routes.note_wait(at / US, wait / US));
+            let is_loyal = !self.stage.plan.is_honest(self.routes.validator(0));
+            if let Some(outrun) = raced.filter(|&it| it != route && is_final && !is_loyal) {
+                self.leave(outrun, at);
+            }
         } else if let Some(Admission::Busy { retry_after }) = verdict {
             self.busy += 1;
             if state == State::Asked(route) {
@@ -197,6 +208,16 @@ impl<'a> Merchant<'a> {
             }
         } else if state == State::Asked(route) {
             self.enter(number, State::Refused { avoid: Some(route) }, at + RETRY_AFTER_US * US);
+            if verdict == Some(Admission::CatchingUp) && self.routes.has_good_besides(route, at / US) {
+                self.enter(number, STRANDED, 0);
+                self.leave(route, at);
+            }
+        }
+    }
+
+    fn leave(&mut self, route: Route, now: Nanos) {
+        if self.routes.leave(route, now / US) {
+            self.strand(&[State::Asked(route), unanswered_by(route)]);
         }
     }
 
@@ -204,6 +225,8 @@ impl<'a> Merchant<'a> {
         match Some(&self.sent[number as usize]).filter(|it| it.alarm == alarm).map(|it| it.state) {
             Some(State::Asked(route)) => {
                 self.routes.timed_out(route, now / US);
+                let sent = &mut self.sent[number as usize];
+                sent.raced = (sent.attempts == 1).then_some(route);
                 self.enter(
                     number,
                     if self.routes.keeps_up(route) { unanswered_by(route) } else { STRANDED },
@@ -235,8 +258,7 @@ impl<'a> Merchant<'a> {
         let Sent { expires, attempts, .. } = self.sent[number as usize];
         let order = Order { merchant: self.number, number, expires };
         self.requests.push((self.routes.validator(route), at + self.wire(route), order));
-        let patience = self.patience_us * US * Nanos::from(attempts.min(MAX_PATIENCE_FACTOR));
-        self.enter(number, State::Asked(route), at + patience);
+        self.enter(number, State::Asked(route), at + self.routes.patience_after(attempts) * US);
     }
 
     fn enter(&mut self, number: u32, state: State, alarm: Nanos) {

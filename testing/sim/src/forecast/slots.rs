@@ -93,7 +93,11 @@ pub(super) fn rows(stage: &Stage, diaries: &[Diary], run: &Range<Nanos>) -> Vec<
             Spread::of(seen.iter().filter_map(|it| Some(since(closed?, when(it)))))
         };
         let after_start = |when: fn(&Milestones) -> Option<Nanos>| {
-            Spread::of(seen.iter().zip(&starts).map(|(it, &start)| while_whole(start, when(it)))).max
+            let all = stage.steady.iter().zip(seen.iter().zip(&starts));
+            let owing = all.filter(|&(&id, (_, &start))| {
+                !diaries[usize::from(id)].trailed(start, start + STALL_MS * MS)
+            });
+            Spread::of(owing.map(|(_, (it, &start))| while_whole(start, when(it)))).max
         };
         let start = starts.iter().copied().max().unwrap_or(0);
         window_start = if Window::starts_at(slot) { start } else { window_start };
@@ -103,6 +107,8 @@ pub(super) fn rows(stage: &Stage, diaries: &[Diary], run: &Range<Nanos>) -> Vec<
             split.contains(&first_certified) && at(leader_id, slot).certified.is_none_or(|it| it >= split.end)
         };
         let present = diaries[usize::from(leader_id)].was_present(start)
+            // It resigns during the window before.
+            && (blocks.contains_key(&slot) || !diaries[usize::from(leader_id)].trailed(window_start.saturating_sub(STALL_MS * MS), start))
             && (blocks.contains_key(&slot) || !splits.iter().any(was_cut_off))
             && !splits.iter().any(|split| split.start <= start + SECOND && window_start < split.end);
         let row = Row {

@@ -82,6 +82,7 @@ struct Desk {
     /// The highest final block that an earlier life announced.
     announced_before: Height,
     serving: bool,
+    trails: bool,
 }
 
 pub(super) struct Oracle<'a> {
@@ -347,6 +348,10 @@ impl<'a> Oracle<'a> {
                 self.orders.on_closed(now, *block);
             }
             Note::Serving(serving) => self.desks[usize::from(id)].serving = *serving,
+            Note::Trailing(trails) => {
+                self.desks[usize::from(id)].trails = *trails;
+                self.paths.reach("a validator trails");
+            }
             Note::Certified(certificate) => {
                 self.ballots.check_certificate(certificate)?;
                 self.memory.on_certified(id, certificate);
@@ -556,8 +561,8 @@ impl<'a> Oracle<'a> {
         }
         let owed = |&(validator, disk): &(&Validator, &Disk)| {
             let id = validator.id();
-            let Desk { serving, .. } = &self.desks[usize::from(id)];
-            let closed = (!serving).then(|| format!("{id} serves no client"));
+            let Desk { serving, trails, .. } = self.desks[usize::from(id)];
+            let closed = (!serving || trails).then(|| format!("{id} serves no client"));
             let transfer = || {
                 self.orders.any_at(id).map(|transfer| format!("{id} still has transfer {transfer} pending"))
             };

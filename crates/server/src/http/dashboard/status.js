@@ -49,6 +49,7 @@ function judge(status, heard) {
   }
   if (status.hung_disk) return ["bad", "Its disk does not answer", "It casts no vote meanwhile. Check the device that holds its data folder."];
   if (status.full_disk) return ["bad", "Its disk is nearly full, or far behind", "It takes no transfers meanwhile. Give its data folder more room."];
+  if (status.trailing && status.serving) return ["bad", "It is too slow for the chain", "It leads nothing and takes no transfers meanwhile. Check its processors and its line."];
   if (status.unheard) return ["bad", "Its peers do not hear it", "Check that firewalls and routes let out what it sends over UDP."];
   if (status.unanswered && !status.unanswered.confirmed) {
     const why = "It has no anchor for its log, as after a reboot, so it cannot tell whether its data folder is an old copy.";

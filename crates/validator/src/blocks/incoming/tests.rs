@@ -120,6 +120,20 @@ fn a_block_waits_for_our_checks_until_that_very_block_is_notarized() {
 }
 
 #[test]
+fn slices_of_a_notarized_slot_are_not_checked_and_make_only_the_notarized_block() {
+    let mut voter = Receiver::new();
+    let [good, other] = [1, 2].map(|reference| voter.bench.test.transfer(0, 1, 1, reference, 9));
+    let block = voter.take(0, true, voter.on(4), &[good]).unwrap().id();
+    for (transfer, made) in [(good, Some(block)), (other, None)] {
+        let mut late = Receiver::new();
+        late.bench.blocks.executor.on_certified(&mut late.bench.cx, Claim::Notar(block));
+        late.incoming.on_notarized(&mut late.bench.cx, SLOT);
+        assert_eq!(late.take(0, true, late.on(4), &[transfer]).map(|it| it.id()), made);
+        assert_eq!(late.signatures, 0);
+    }
+}
+
+#[test]
 fn the_block_is_what_succeeds_on_the_parent_that_the_last_slice_names() {
     let mut it = Receiver::new();
     let pay = |amount, reference, expires| it.bench.test.transfer(0, 1, amount, reference, expires);

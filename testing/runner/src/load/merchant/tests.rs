@@ -7,6 +7,8 @@ use tidewater_scenario::plan::Host;
 use super::*;
 
 const PATIENCE_US: Micros = 1500 * MS;
+/// A first attempt's, while receipts are as quick as usual.
+const RACE_US: Micros = 900 * MS;
 
 const T: Micros = 100 * SECOND;
 const ID: TransferId = Hash([1; 32]);
@@ -36,8 +38,8 @@ fn receipt() -> Inclusion {
 #[test]
 fn an_unanswered_transfer_goes_elsewhere_and_both_answers_are_recorded() {
     let mut merchant = waiting();
-    assert_eq!(sent_at(&mut merchant, T + PATIENCE_US - 1), [false, false]);
-    assert_eq!(sent_at(&mut merchant, T + PATIENCE_US), [false, true]);
+    assert_eq!(sent_at(&mut merchant, T + RACE_US - 1), [false, false]);
+    assert_eq!(sent_at(&mut merchant, T + RACE_US), [false, true]);
     (0..2).for_each(|route| merchant.receipt(route, receipt(), 0, true, T + 2 * SECOND));
     assert!(merchant.is_drained());
     let mut journal = merchant.journal.as_slice();
@@ -56,6 +58,27 @@ fn a_late_receipt_keeps_a_merchant_at_home_unless_it_is_one_that_leaves() {
         sent_at(&mut merchant, T + 10 * SECOND);
         assert_eq!(merchant.routes.best(T + 10 * SECOND, None), Some(next));
     }
+}
+
+#[test]
+fn a_home_that_is_outrun_is_left_unless_it_lies() {
+    for (is_loyal, next) in [(false, 1), (true, 0)] {
+        let mut merchant = Merchant { is_loyal, ..waiting() };
+        merchant.routes.gave_receipt(0, T);
+        sent_at(&mut merchant, T + RACE_US);
+        merchant.receipt(1, receipt(), 0, true, T + SECOND);
+        assert_eq!(merchant.routes.best(T + SECOND, None), Some(next));
+    }
+}
+
+#[test]
+fn a_home_that_is_behind_is_left_at_once_with_all_that_it_owes() {
+    let (mut merchant, other) = (waiting(), Hash([2; 32]));
+    merchant.upcoming.push_back(Scheduled { at_us: T, id: other, transfer: Transfer::from_bytes(&[0; 160]) });
+    sent_at(&mut merchant, T);
+    merchant.rejected(0, ID, Code::CatchingUp, None, T);
+    assert_eq!(sent_at(&mut merchant, T + 1), [false, true]);
+    assert!(merchant.sent.values().all(|sent| sent.stage == Stage::Asked(1)));
 }
 
 #[test]

@@ -1,0 +1,90 @@
+//! Whether a leader that turns out too slow should end its window early.
+//!
+//! What it leaves behind delays every client until later blocks have room for it, which takes several times as long. So it
+//! closes its remaining blocks at once. No slot is skipped, and nobody waits for a timeout.
+
+use std::collections::VecDeque;
+
+use tidewater_chain::{Header, Slot, Window};
+
+use crate::Time;
+use crate::context::Context;
+use crate::flow::Shape;
+use crate::policy::leader::{COMPARED_BLOCKS, SLOW_PERCENT, UNLOADED_ONE_IN};
+
+#[derive(Debug, Default)]
+pub(super) struct GivingWay {
+    /// The sizes of the other leaders' latest final blocks, since the last stall.
+    others: VecDeque<usize>,
+    final_at: Time,
+    window: Option<Window>,
+}
+
+impl GivingWay {
+    pub(super) fn on_final(&mut self, cx: &Context, header: &Header) {
+        if cx.now >= std::mem::replace(&mut self.final_at, cx.now) + cx.timing.stall {
+            self.others.clear();
+        }
+        if cx.chain.leader(header.slot) != cx.me {
+            self.others.truncate(COMPARED_BLOCKS - 1);
+            self.others.push_front(header.transfers as usize);
+        }
+    }
+
+    /// Our block of `slot` has closed on a backlog, after we had `tried` so many transfers for it. Says whether we give way now.
+    pub(super) fn on_backlog(&mut self, cx: &Context, slot: Slot, tried: usize, shape: Shape) -> bool {
+        // Where all are as slow, a change of leader only wastes what has been checked.
+        let Some(&best) = self.others.iter().max().filter(|_| cx.now < self.final_at + cx.timing.stall)
+        else {
+            return false;
+        };
+        let theirs = match best {
+            _ if best < tried / UNLOADED_ONE_IN => shape.limit,
+            _ if shape.is_own_limit => best,
+            _ => best.min(shape.limit),
+        };
+        let (window, percent) = (Window::of(slot), SLOW_PERCENT[usize::from(!Window::starts_at(slot))]);
+        tried * 100 < theirs * percent && self.window.replace(window) != Some(window)
+    }
+
+    pub(super) fn ends(&self, window: Window) -> bool {
+        self.window == Some(window)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use tidewater_rotor::Redundancy;
+
+    use super::*;
+    use crate::testing::Bench;
+
+    /// `others` is the size of another leader's block that became final so many milliseconds ago.
+    fn gives_way(others: Option<(u32, u64)>, tried: usize, limit: usize, is_own_limit: bool) -> bool {
+        let (Bench { mut cx, .. }, mut it) = (Bench::new(&[1; 4]), GivingWay::default());
+        let slot = (1..).find(|&slot| cx.chain.leader(slot) != cx.me).unwrap();
+        if let Some((transfers, ago_ms)) = others {
+            it.on_final(&cx, &Header { slot, transfers, ..Header::GENESIS });
+            cx.now = Time::from_millis(ago_ms);
+        }
+        let shape = Shape { limit, is_own_limit, redundancy: Redundancy::LEAST, is_tight: false };
+        it.on_backlog(&cx, Window(9).first() + 1, tried, shape) && it.ends(Window(9)) && !it.ends(Window(10))
+    }
+
+    #[test]
+    fn a_leader_gives_way_if_it_is_far_slower_than_others_have_been() {
+        let loaded = Some((19_000, 400));
+        assert!(gives_way(loaded, 6_000, 24_000, false));
+        assert!(gives_way(loaded, 6_000, 6_000, true), "its own limit is as slow");
+        assert!(gives_way(Some((0, 400)), 6_000, 24_000, false), "others have had no load");
+        assert!(!gives_way(loaded, 15_000, 24_000, false));
+    }
+
+    #[test]
+    fn a_leader_keeps_its_window_if_no_other_would_do_better() {
+        assert!(!gives_way(Some((7_000, 400)), 6_000, 24_000, false), "all are as slow");
+        assert!(!gives_way(Some((19_000, 400)), 6_000, 6_000, false), "all have that limit");
+        assert!(!gives_way(Some((19_000, 3_000)), 250, 250, true), "all begin small after a stall");
+        assert!(!gives_way(None, 1, 24_000, false), "it may be the only leader");
+    }
+}
