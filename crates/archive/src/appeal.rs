@@ -229,6 +229,7 @@ impl Appeal {
         if !library.shelf.add(cx, volume, catalogue.updated(cx).0, &shares)? {
             return Ok(None);
         }
+        cx.count(Counter::BytesRemade, if cx.terms.layout(volume).is_handed_on() { gift.len() } else { 0 });
         for counter in [Counter::SharesMade, Counter::SharesRemade, Counter::SharesTaken] {
             cx.count(counter, 1);
         }

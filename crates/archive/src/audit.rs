@@ -22,7 +22,7 @@ struct Reading {
     volume: Volume,
     /// Whose turn it takes.
     cause: ValidatorId,
-    /// The next cell.
+    /// The next stripe.
     place: usize,
 }
 
@@ -66,9 +66,9 @@ impl Auditor {
         while self.read_at <= cx.now
             && let Some(Reading { volume, cause, place }) = self.reading.take().or_else(|| self.begin())
         {
-            let bytes = if let Some(cell) = shelf.reread(cx, volume, place) {
+            let bytes = if let Some(bytes) = shelf.reread(cx, volume, place) {
                 self.reading = Some(Reading { volume, cause, place: place + 1 });
-                cell.len()
+                bytes
             } else {
                 let askers = Vec::from_iter(
                     self.unanswered.extract_if((volume, 0)..=(volume, ValidatorId::MAX), |_| true),

@@ -15,7 +15,7 @@ use crate::context::{Context, Terms};
 use crate::index::{KEY_BYTES, Key};
 use crate::layout::Layout;
 use crate::policy::{STRIPE_BYTES, stripe_keys};
-use crate::{Disk, Grade, ShareId, Volume};
+use crate::{Disk, Grade, Run, ShareId, Volume};
 
 /// All honest validators make the same one of a volume, so its digest can be taken from any stake that must include one.
 #[derive(Debug, Clone, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
@@ -23,7 +23,7 @@ pub(crate) struct Manifest {
     pub(crate) headers: Vec<Header>,
     /// The first key of each stripe of the index.
     pub(crate) first_keys: Vec<Key>,
-    /// Of a tree with a leaf for each validator, which is the root of a tree with a leaf for each of its cells.
+    /// Of a tree with a leaf for each share, which is the root of a tree with a leaf for each of its cells.
     pub(crate) root: Hash,
 }
 
@@ -86,18 +86,20 @@ pub(crate) fn decode_block(chain_id: &Hash, header: Header, transfers: &[u8]) ->
     Block::join(chain_id, header, Body::from(&batch))
 }
 
-/// The tree that a manifest has the root of, from the `leaves` of all validators' cells of each stripe.
-pub(crate) fn tree_of_shares(layout: &Layout, leaves: &[Vec<Hash>]) -> Tree {
-    let root = |holder| Tree::new(&Vec::from_iter(leaves.iter().map(|all| all[holder]))).root();
-    Tree::new(&Vec::from_iter((0..layout.committee.size()).map(root)))
-}
-
 /// What proves the cells of one share.
 #[derive(Debug, Clone, Default, BorshSerialize, BorshDeserialize)]
 pub(crate) struct Part {
     pub(crate) leaves: Vec<Hash>,
     /// From their root to the manifest's.
     pub(crate) path: Vec<Hash>,
+}
+
+impl Part {
+    /// Whether it is that of `share`, under the `root` of a volume with this `layout`.
+    pub(crate) fn leads_to(&self, root: Hash, layout: &Layout, share: ShareId) -> bool {
+        merkle::climb(Tree::new(&self.leaves).root(), share.into(), layout.code.shares(), &self.path)
+            == Some(root)
+    }
 }
 
 pub(crate) type Parts = BTreeMap<ShareId, Part>;
@@ -129,7 +131,7 @@ impl Manifest {
 
     /// The size of some `shares` as a gift.
     pub(crate) fn gift_bytes(&self, layout: &Layout, shares: &BTreeSet<ShareId>) -> usize {
-        let (lengths, path) = (self.lengths(), merkle::depth(layout.committee.size()) * size_of::<Hash>());
+        let (lengths, path) = (self.lengths(), merkle::depth(layout.code.shares()) * size_of::<Hash>());
         let cells =
             |share| lengths.iter().map(|&length| layout.code.cell_bytes(share, length)).sum::<usize>();
         shares.iter().map(|&share| cells(share) + path).sum()
@@ -145,11 +147,9 @@ impl Manifest {
                 cells.push(cell);
             }
         }
-        let size = layout.committee.size();
-        for (&share, (Part { leaves, path }, _)) in &mut shares {
-            *path = hashes(gift.split_off(..merkle::depth(size) * size_of::<Hash>())?);
-            merkle::climb(Tree::new(leaves).root(), share.into(), size, path)
-                .filter(|&it| it == self.root)?;
+        for (&share, (part, _)) in &mut shares {
+            part.path = hashes(gift.split_off(..merkle::depth(layout.code.shares()) * size_of::<Hash>())?);
+            part.leads_to(self.root, layout, share).then_some(())?;
         }
         Some(shares)
     }
@@ -178,7 +178,7 @@ fn hashes(bytes: &[u8]) -> Vec<Hash> {
     bytes.as_chunks().0.iter().copied().map(Hash).collect()
 }
 
-/// What any one share's cell of a stripe must be like, as a parcel: its two Merkle paths, then its bytes.
+/// What a parcel of cells of a stripe must be like. For each share of its run it has two Merkle paths, then the cell.
 #[derive(Clone)]
 pub(crate) struct Pattern {
     pub(crate) layout: Arc<Layout>,
@@ -202,29 +202,53 @@ impl Pattern {
         })
     }
 
-    pub(crate) fn path_bytes(&self) -> usize {
-        (merkle::depth(self.stripes) + merkle::depth(self.layout.committee.size())) * size_of::<Hash>()
+    fn path_bytes(&self) -> usize {
+        (merkle::depth(self.stripes) + merkle::depth(self.layout.code.shares())) * size_of::<Hash>()
     }
 
-    pub(crate) fn parcel_bytes(&self, share: ShareId) -> usize {
-        self.path_bytes() + self.layout.code.cell_bytes(share, self.length)
+    pub(crate) fn parcel_bytes(&self, run: Run) -> usize {
+        let code = &self.layout.code;
+        self.path_bytes() * run.shares().len() + code.piece_bytes(self.length) * code.pieces_in(run).len()
     }
 
-    pub(crate) fn fits(&self, share: ShareId, parcel: &[u8]) -> bool {
-        let Some((path, cell)) = parcel.split_at_checked(self.path_bytes()) else { return false };
-        let path = hashes(path);
-        let (inner, outer) = path.split_at(merkle::depth(self.stripes));
-        let root = merkle::climb(merkle::leaf(cell), self.stripe, self.stripes, inner);
-        root.and_then(|root| merkle::climb(root, share.into(), self.layout.committee.size(), outer))
-            == Some(self.root)
+    /// The cells in a `parcel`, if all are true.
+    pub(crate) fn open(&self, run: Run, mut parcel: Bytes) -> Option<Vec<Cell>> {
+        (parcel.len() == self.parcel_bytes(run)).then_some(())?;
+        let (code, piece_bytes) = (&self.layout.code, self.layout.code.piece_bytes(self.length));
+        let cell = |share| {
+            let mut inner = hashes(&parcel.split_to(self.path_bytes()));
+            let (path, bytes) = (
+                inner.split_off(merkle::depth(self.stripes)),
+                parcel.split_to(piece_bytes * code.pieces(share).len()),
+            );
+            let leaf = merkle::leaf(&bytes);
+            let root = merkle::climb(leaf, self.stripe, self.stripes, &inner)?;
+            (merkle::climb(root, share.into(), code.shares(), &path)? == self.root).then_some(Cell {
+                share,
+                bytes,
+                leaf,
+                path,
+                stripes: self.stripes,
+            })
+        };
+        run.shares().map(cell).collect()
     }
+}
 
-    /// The cell in a parcel that fits. What proves it is added to its share's `part`.
-    pub(crate) fn unpack<'a>(&self, parcel: &'a [u8], part: &mut Part) -> &'a [u8] {
-        let (path, cell) = parcel.split_at(self.path_bytes());
-        part.leaves.push(merkle::leaf(cell));
-        part.path = hashes(path).split_off(merkle::depth(self.stripes));
-        cell
+/// A true cell, and what it adds to its share's [`Part`].
+pub(crate) struct Cell {
+    pub(crate) share: ShareId,
+    pub(crate) bytes: Bytes,
+    pub(crate) leaf: Hash,
+    pub(crate) path: Vec<Hash>,
+    /// How many stripes its volume has.
+    pub(crate) stripes: usize,
+}
+
+impl Cell {
+    /// With both its paths.
+    pub(crate) fn size(&self) -> usize {
+        self.bytes.len() + (merkle::depth(self.stripes) + self.path.len()) * size_of::<Hash>()
     }
 }
 

@@ -1,20 +1,20 @@
 //! What every part of the archivist works with.
 
 use std::cell::RefCell;
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::ops::RangeInclusive;
 use std::sync::Arc;
 
 use rand_chacha::ChaCha8Rng;
 use tidewater_chain::{
     Chain, Committee, Epoch, EpochNumber, Finality, FinalityProof, Hash, Header, Height, ValidatorId,
-    Verifier,
+    ValidatorSet, Verifier,
 };
 use tidewater_rotor::Time;
 
 use crate::layout::{Era, Layout};
 use crate::policy::{CALLS_AHEAD, MAX_PROOF_HEADERS, MOST_VOLUMES_AHEAD, SWAMPED_COST};
-use crate::{Counter, Custody, Disk, Message, Outlook, Output};
+use crate::{Code, Counter, Custody, Dealer, Disk, Message, Outlook, Output};
 
 /// Volume `v` holds the blocks from height `v * volume_blocks + 1` on.
 pub type Volume = u64;
@@ -42,6 +42,9 @@ pub(crate) struct Terms {
     pub(crate) own_ids: Vec<ValidatorId>,
     pub(crate) retained: Height,
     era: Era,
+    /// The members whose shards we make up for.
+    excused: ValidatorSet,
+    dealer: RefCell<Dealer>,
     layouts: RefCell<BTreeMap<EpochNumber, Arc<Layout>>>,
 }
 
@@ -57,7 +60,8 @@ impl Terms {
         let mut own_ids = Vec::from_iter([me].into_iter().chain(ids.filter(|&id| id != me)));
         own_ids.dedup();
         let era = Era { latest: chain.latest_epoch().number, ..Era::default() };
-        Self { chain, verifier, me, own_ids, retained, era, layouts: RefCell::default() }
+        let (excused, dealer, layouts) = Default::default();
+        Self { chain, verifier, me, own_ids, retained, era, excused, dealer, layouts }
     }
 
     pub(crate) fn era(&self) -> Era {
@@ -67,6 +71,17 @@ impl Terms {
     pub(crate) fn enter(&mut self, era: Era) {
         self.era = era;
         self.layouts.get_mut().clear();
+    }
+
+    pub(crate) fn excuse(&mut self, members: ValidatorSet) {
+        if members != self.excused {
+            self.excused = members;
+            self.layouts.get_mut().clear();
+        }
+    }
+
+    pub(crate) fn is_excusing(&self) -> bool {
+        self.excused.iter().next().is_some()
     }
 
     /// The epoch whose committee is to keep the archive.
@@ -82,8 +97,25 @@ impl Terms {
     /// How `volume` is coded, and who keeps it.
     pub(crate) fn layout(&self, volume: Volume) -> Arc<Layout> {
         let epoch = self.chain.epoch_at_height(*self.heights(volume).start());
-        let new = || Arc::new(Layout::new(&self.chain, epoch, self.era, self.me));
+        let (dealer, view) = (&mut *self.dealer.borrow_mut(), (self.era, &self.excused));
+        let new = || Arc::new(Layout::new((&self.chain, dealer), epoch, view, self.me));
         self.layouts.borrow_mut().entry(epoch.number).or_insert_with(new).clone()
+    }
+
+    /// The members who gain shards of earlier volumes as the epoch with this `number` begins.
+    pub(crate) fn heirs(&self, number: EpochNumber) -> BTreeSet<ValidatorId> {
+        let (epochs, mut codes) =
+            (Vec::from_iter(self.chain.epochs().take(number as usize + 1)), BTreeSet::new());
+        let [.., before, after] = epochs[..] else { return BTreeSet::new() };
+        let is_new_code = |it: &&&Epoch| Code::shards_needed(it).is_some_and(|needed| codes.insert(needed));
+        let heirs = epochs[..number as usize].iter().filter(is_new_code).flat_map(|coded| {
+            let [had, has] = [before, after].map(|keepers| {
+                let table = self.dealer.borrow_mut().table(&self.chain, coded, keepers);
+                BTreeSet::from_iter(table.iter().flat_map(|&(id, run)| run.shares().map(move |it| (id, it))))
+            });
+            Vec::from_iter(has.difference(&had).map(|it| it.0))
+        });
+        heirs.collect()
     }
 
     /// All who may keep any share. Their weights only share out attention.

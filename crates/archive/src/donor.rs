@@ -10,10 +10,10 @@ use std::sync::Arc;
 use bytes::Bytes;
 use rand::Rng;
 use rand::seq::SliceRandom;
-use tidewater_chain::{Hash, MAX_VALIDATORS, ValidatorId};
+use tidewater_chain::{MAX_VALIDATORS, ValidatorId};
 use tidewater_rotor::Time;
 
-use crate::catalogue::{Pattern, tree_of_shares};
+use crate::catalogue::Pattern;
 use crate::context::Context;
 use crate::download::{Line, Pace};
 use crate::gather::StripeGathering;
@@ -21,6 +21,7 @@ use crate::in_use::InUse;
 use crate::library::Library;
 use crate::policy::{DONATING_STEP, GIFT_BYTES, MOST_DONATING_RATE, OFFERED_VOLUMES, RESPITE, TIMEOUT};
 use crate::poll::round_time;
+use crate::roots::Roots;
 use crate::shelf::{Share, Shelf};
 use crate::{Counter, Message, Outlook, Parcel, ShareId, Volume};
 
@@ -41,8 +42,7 @@ struct Job {
     ours: Arc<Share>,
     /// Whom it is for, with the shares of each, and their cells so far.
     askers: Vec<(ValidatorId, BTreeSet<ShareId>, Vec<u8>)>,
-    /// For each stripe so far, the leaf of each validator's cell.
-    leaves: Vec<Vec<Hash>>,
+    roots: Roots,
     gathering: Option<StripeGathering>,
     gives_up_at: Time,
 }
@@ -65,17 +65,17 @@ impl Job {
             room = room.checked_sub(bytes)?;
             Some((asker, shares, Vec::with_capacity(bytes)))
         }));
-        let (leaves, gathering, gives_up_at) = (Vec::new(), None, cx.now + RESPITE);
-        (!askers.is_empty()).then_some(Self { volume, ours, askers, leaves, gathering, gives_up_at })
+        let (roots, gathering, gives_up_at) = (Roots::default(), None, cx.now + RESPITE);
+        (!askers.is_empty()).then_some(Self { volume, ours, askers, roots, gathering, gives_up_at })
     }
 
     fn parcel(&self) -> Parcel {
-        Parcel::SpareCell(self.volume, self.leaves.len() as u8)
+        Parcel::SpareCell(self.volume, self.roots.stripes() as u8)
     }
 
     /// Codes a stripe if it is here, and otherwise asks for more of it. Says whether all are coded.
     fn step(&mut self, cx: &mut Context, shelf: &mut Shelf, line: &mut Line) -> bool {
-        let (parcel, stripe) = (self.parcel(), self.leaves.len() as u8);
+        let (parcel, stripe) = (self.parcel(), self.roots.stripes() as u8);
         let Some(pattern) = Pattern::of(cx.terms, &self.ours.label.catalogue.manifest, stripe) else {
             return true;
         };
@@ -84,10 +84,10 @@ impl Job {
             self.gathering.get_or_insert_with(|| StripeGathering::new(cx, (shelf, line), parcel, pattern));
         line.begin_turn(cx.now, gathering.sources.awaited());
         if let Some(bytes) = gathering.pump(cx, line) {
-            // Neighbours on the line may both keep a share.
+            // Two askers may both keep a share.
             let all = Vec::from_iter(BTreeSet::from_iter(self.askers.iter().flat_map(|it| &it.1).copied()));
-            let mut cells = vec![Vec::new(); all.len()];
-            self.leaves.push(layout.code.encode_onto(&bytes, &all, &mut cells));
+            let (cells, leaves) = layout.code.encode_all(&bytes, &all);
+            self.roots.push(leaves);
             let cells = BTreeMap::from_iter(all.into_iter().zip(cells));
             for (_, shares, gift) in &mut self.askers {
                 shares.iter().for_each(|share| gift.extend_from_slice(&cells[share]));
@@ -98,7 +98,7 @@ impl Job {
     }
 
     fn into_gifts(self, cx: &Context) -> BTreeMap<ValidatorId, Bytes> {
-        let tree = tree_of_shares(&cx.terms.layout(self.volume), &self.leaves);
+        let tree = self.roots.finish(cx.terms.layout(self.volume).code.shares());
         let gift = |(asker, shares, mut cells): (ValidatorId, BTreeSet<ShareId>, Vec<u8>)| {
             cells
                 .extend(shares.into_iter().flat_map(|share| tree.path(share.into())).flat_map(|hash| hash.0));
@@ -166,9 +166,9 @@ impl Donor {
     }
 
     pub(crate) fn on_refused(&mut self, from: ValidatorId, parcel: Parcel) {
-        let (parcel, share) = parcel.split(from);
+        let (parcel, run) = parcel.split(from);
         if let Some(gathering) = gathering_of(&mut self.job, parcel) {
-            gathering.sources.on_refused((from, share));
+            gathering.sources.on_refused((from, run));
         }
     }
 
@@ -179,10 +179,10 @@ impl Donor {
         parcel: Parcel,
         chunk: (u32, u16, &[u8]),
     ) {
-        let (parcel, share) = parcel.split(from);
+        let (parcel, run) = parcel.split(from);
         if let Some(gathering) = gathering_of(&mut self.job, parcel)
-            && let Some(bytes) = gathering.sources.on_chunk(cx.now, &mut self.line, (from, share), chunk)
-            && !gathering.take(share, bytes)
+            && let Some(bytes) = gathering.sources.on_chunk(cx.now, &mut self.line, (from, run), chunk)
+            && !gathering.take(run, bytes)
         {
             self.line.on_forgery(cx, from);
         }

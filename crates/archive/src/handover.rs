@@ -2,22 +2,34 @@
 //!
 //! That is so once 80% of its stake says that it holds all that is due to it of every earlier epoch. Nothing is stored: after a
 //! restart, the same poll finds it out again.
+//!
+//! A change moves few shards, so most members say so at once. Their former holders are then still kept for the few **heirs** who are
+//! copying, or those would have to read the whole history.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::time::Duration;
 
 use tidewater_chain::{EpochNumber, ValidatorId, quorum};
-use tidewater_rotor::Budget;
+use tidewater_rotor::{Budget, Time};
 
 use crate::context::Context;
 use crate::policy::HOLDING_PERCENT;
-use crate::poll::{Poll, percent};
+use crate::poll::{Poll, percent, round_time};
 use crate::shelf::Shelf;
 use crate::{Message, Standing};
 
 /// More than an honest peer asks.
 const ANSWERS_PER_S: u64 = 10;
+/// An heir may be a liar. So it is waited for as long as the history took to make, and no longer than this.
+const MOST_GRACE: Duration = Duration::from_secs(30 * 86_400);
 
 pub(crate) struct Handover {
     poll: Poll<Standing>,
     answers: Budget,
+    /// When each peer last answered, and the epoch for which it was whole.
+    heard: BTreeMap<ValidatorId, (Time, Option<EpochNumber>)>,
+    /// The heirs of each epoch that waits only for them, after since when it has.
+    waits: BTreeMap<EpochNumber, (Time, BTreeSet<ValidatorId>)>,
     /// The part of the latest committee that is whole, in percent.
     pub(crate) whole_percent: u64,
 }
@@ -34,7 +46,8 @@ fn standing(cx: &Context, shelf: &Shelf) -> Standing {
 
 impl Handover {
     pub(crate) fn new() -> Self {
-        Self { poll: Poll::default(), answers: Budget::new(ANSWERS_PER_S), whole_percent: 0 }
+        let (poll, heard, waits) = Default::default();
+        Self { poll, answers: Budget::new(ANSWERS_PER_S), heard, waits, whole_percent: 0 }
     }
 
     /// Anyone with a link may ask, for a leaver may have slept through its release.
@@ -45,7 +58,8 @@ impl Handover {
         }
     }
 
-    pub(crate) fn on_standing(&mut self, peer: ValidatorId, standing: Standing) {
+    pub(crate) fn on_standing(&mut self, now: Time, peer: ValidatorId, standing: Standing) {
+        self.heard.insert(peer, (now, standing.whole));
         self.poll.on_answer(peer, standing);
     }
 
@@ -67,11 +81,30 @@ impl Handover {
             )
         };
         self.whole_percent = part(&|it| it.whole == Some(era.latest));
-        if self.whole_percent >= HOLDING_PERCENT {
-            return era.latest;
-        }
         // An honest member has seen as much, though fewer may be whole today.
         let is_attested = |&epoch: &EpochNumber| part(&|it| it.settled >= epoch) >= quorum::SOME_HONEST;
-        (era.settled + 1..=era.latest).take_while(is_attested).last().unwrap_or(era.settled)
+        let attested = (era.settled + 1..=era.latest).take_while(is_attested).last().unwrap_or(era.settled);
+        if self.whole_percent < HOLDING_PERCENT {
+            return attested;
+        }
+        self.heard.insert(me, (cx.now, ours.whole));
+        self.waits.retain(|&epoch, _| epoch > attested);
+        let awaited = Vec::from_iter((attested + 1..=era.latest).filter(|&it| self.awaits_an_heir(cx, it)));
+        awaited.first().map_or(era.latest, |first| first - 1)
+    }
+
+    /// Whether a member who has gained shards in `epoch` has yet to get them all. One who does not answer is given up sooner.
+    fn awaits_an_heir(&mut self, cx: &Context, epoch: EpochNumber) -> bool {
+        let (terms, chain) = (cx.terms, &cx.terms.chain);
+        let (since, heirs) = self.waits.entry(epoch).or_insert_with(|| (cx.now, terms.heirs(epoch)));
+        let grace = chain.present_rules().time_of(terms.latest().first_height).min(MOST_GRACE);
+        let silence = chain.long_absence().min(grace / 4).max(2 * round_time(terms));
+        let is_copying = |heir: &ValidatorId| {
+            let (heard_at, whole) = self.heard.get(heir).copied().unwrap_or_default();
+            terms.latest().committee.contains(*heir)
+                && whole != Some(terms.era().latest)
+                && cx.now < heard_at.max(*since) + silence
+        };
+        cx.now < *since + grace && heirs.iter().any(is_copying)
     }
 }

@@ -3,36 +3,37 @@
 //! A copy costs the share's size, where remaking it costs the whole volume. Each cell is checked against the volume's root. If too few
 //! come, or only a former committee vouches for that root, the epoch's shares are remade as after a lost disk, until a copy succeeds again.
 
-use std::collections::{BTreeMap, VecDeque};
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::io;
+use std::ops::Range;
 use std::sync::Arc;
 
 use tidewater_chain::ValidatorId;
 use tidewater_rotor::Time;
 
-use crate::catalogue::{Catalogue, Part, Parts, Pattern};
+use crate::catalogue::{Catalogue, Cell, Part, Parts, Pattern};
 use crate::context::Context;
 use crate::download::{Line, Pace, Throttle};
-use crate::gather::{Source, Sources};
+use crate::gather::Sources;
 use crate::library::Library;
 use crate::maker::messages_to_all;
 use crate::policy::{CHECK_RATE, PATIENCE, READ_COST_BYTES, STRIPE_BYTES, TIMEOUT, time_for};
 use crate::rationing::Rationing;
 use crate::shelf::Shelf;
-use crate::{Counter, Parcel, ShareId, Space, Volume};
+use crate::{Counter, Parcel, Run, Space, Volume};
 
-/// How many volumes are copied at once, and how many cells of each may be on their way.
+/// How many volumes are copied at once, and how many parcels of each may be on their way.
 const COPIES: usize = 8;
-const CELLS_AHEAD: usize = 32;
+const PARCELS_AHEAD: usize = 32;
 
-/// One cell of the new file.
-struct Cell {
+/// One run's cells of one stripe of the new file.
+struct Stretch {
     stripe: u8,
-    share: ShareId,
+    run: Run,
     pattern: Pattern,
     sources: Sources,
-    /// Once it is here, and true.
-    parcel: Option<Vec<u8>>,
+    /// Once they are here, and true.
+    cells: Option<Vec<Cell>>,
 }
 
 /// A new file in the making, of the shares that we hold and those that we lack.
@@ -41,18 +42,18 @@ struct Draft {
     parts: Parts,
     /// About how large it will be.
     bytes: usize,
-    /// Who may hold each share that we lack.
-    sources: BTreeMap<ShareId, Vec<Source>>,
-    /// The cells that are yet to be sent for, and those before them that are yet to be written.
-    coming: VecDeque<(u8, ShareId)>,
-    cells: VecDeque<Cell>,
+    /// Its runs, and who may hold each of those that we lack.
+    runs: Vec<(Run, Option<BTreeSet<ValidatorId>>)>,
+    /// The stretches that are yet to be sent for, by their numbers, and those before them that are yet to be written.
+    coming: Range<usize>,
+    stretches: VecDeque<Stretch>,
 }
 
 #[derive(Default)]
 struct Copy {
     /// `None` until the catalogue is here.
     draft: Option<Draft>,
-    /// When a request failed, and how many cells were yet to be sent for. All that were on their way must come within
+    /// When a request failed, and how many stretches were yet to be sent for. All that were on their way must come within
     /// [`PATIENCE`], or a holder could keep us for ever with one cell now and then.
     failure: Option<(Time, usize)>,
 }
@@ -61,7 +62,7 @@ impl Copy {
     /// Says whether to give up.
     fn judge(&mut self, now: Time, has_failed: bool) -> bool {
         let (coming, awaited) =
-            self.draft.as_ref().map_or((usize::MAX - 1, 1), |it| (it.coming.len(), it.cells.len()));
+            self.draft.as_ref().map_or((usize::MAX - 1, 1), |it| (it.coming.len(), it.stretches.len()));
         self.failure.take_if(|(_, left)| coming + awaited <= *left);
         has_failed && now >= self.failure.get_or_insert((now, coming)).0 + PATIENCE
     }
@@ -71,30 +72,38 @@ impl Draft {
     fn new(cx: &mut Context, library: &mut Library, volume: Volume) -> Option<Self> {
         let (catalogue, layout) = (library.catalogue(cx, volume)?, cx.terms.layout(volume));
         let held = library.shelf.held(cx, volume);
-        let sources =
-            layout.due.difference(&held).map(|&it| (it, layout.sources_of(it, cx.terms.me))).collect();
         let parts = Parts::from_iter(layout.due.union(&held).map(|&share| (share, Part::default())));
-        let stripes = (0..=u8::MAX).take(catalogue.manifest.lengths().len());
-        let coming = stripes.flat_map(|stripe| parts.keys().map(move |&share| (stripe, share))).collect();
+        let mut runs = Vec::<(Run, _)>::new();
+        for &share in parts.keys() {
+            let holders = (!held.contains(&share)).then(|| layout.holders_of(share, cx.terms.me));
+            match runs.last_mut().filter(|_| layout.code.has_shards()) {
+                Some((run, same)) if run.shares().end == share && *same == holders => run.count += 1,
+                _ => runs.push((Run::one(share), holders)),
+            }
+        }
+        let coming = 0..catalogue.manifest.lengths().len() * runs.len();
         let bytes = catalogue.manifest.gift_bytes(&layout, &layout.due) + cx.disk.size(volume)? as usize;
-        Some(Self { catalogue, parts, bytes, sources, coming, cells: VecDeque::new() })
+        Some(Self { catalogue, parts, bytes, runs, coming, stretches: VecDeque::new() })
     }
 
     /// Sends for the next cells, or reads them from our own file. Says whether any has just failed to come.
     fn fetch(&mut self, cx: &mut Context, shelf: &mut Shelf, line: &mut Line, volume: Volume) -> bool {
-        while self.cells.len() < CELLS_AHEAD
-            && self.cells.iter().map(|it| it.pattern.parcel_bytes(it.share)).sum::<usize>() < STRIPE_BYTES
-            && let Some((stripe, share)) = self.coming.pop_front()
+        while self.stretches.len() < PARCELS_AHEAD
+            && self.stretches.iter().map(|it| it.pattern.parcel_bytes(it.run)).sum::<usize>() < STRIPE_BYTES
+            && let Some(number) = self.coming.next()
         {
+            let (stripe, &(run, ref holders)) =
+                ((number / self.runs.len()) as u8, &self.runs[number % self.runs.len()]);
             let pattern = Pattern::of(cx.terms, &self.catalogue.manifest, stripe).expect("it has the stripe");
-            let sources = self.sources.get(&share).cloned();
-            let parcel = sources.is_none().then(|| shelf.cell(cx, volume, stripe, share)).flatten();
-            let sources = Sources::of_shares(Parcel::Cell(volume, stripe), sources.unwrap_or_default(), line);
-            self.cells.push_back(Cell { stripe, share, pattern, sources, parcel });
+            let cells = holders.is_none().then(|| shelf.cells(cx, volume, stripe.into(), run)).flatten();
+            let cells = cells.filter(|it| it.len() == run.shares().len());
+            let sources = holders.iter().flatten().map(|&holder| (holder, run)).collect();
+            let sources = Sources::of_shares(Parcel::Cell(volume, stripe), sources, line);
+            self.stretches.push_back(Stretch { stripe, run, pattern, sources, cells });
         }
         let mut has_failed = false;
-        for Cell { pattern, sources, .. } in self.cells.iter_mut().filter(|it| it.parcel.is_none()) {
-            let failed = sources.pump(cx, line, 1, |share| (1, Some(pattern.parcel_bytes(share))));
+        for Stretch { pattern, sources, .. } in self.stretches.iter_mut().filter(|it| it.cells.is_none()) {
+            let failed = sources.pump(cx, line, 1, |run| (1, Some(pattern.parcel_bytes(run))));
             has_failed |= failed > 0 || sources.are_done();
         }
         has_failed
@@ -102,12 +111,16 @@ impl Draft {
 
     /// Writes the cells that are next in the file. Says whether those were the last.
     fn write(&mut self, cx: &mut Context, volume: Volume) -> io::Result<bool> {
-        while let Some(Cell { share, pattern, parcel: Some(parcel), .. }) = self.cells.front() {
-            let cell = pattern.unpack(parcel, self.parts.entry(*share).or_default());
-            cx.disk.append(volume, cell)?;
-            self.cells.pop_front();
+        while let Some(cells) = self.stretches.front_mut().and_then(|it| it.cells.take()) {
+            for Cell { share, bytes, leaf, path, .. } in cells {
+                let part = self.parts.entry(share).or_default();
+                part.leaves.push(leaf);
+                part.path = path;
+                cx.disk.append(volume, &bytes)?;
+            }
+            self.stretches.pop_front();
         }
-        Ok(self.cells.is_empty() && self.coming.is_empty())
+        Ok(self.stretches.is_empty() && self.coming.is_empty())
     }
 }
 
@@ -144,8 +157,8 @@ impl Heir {
     }
 
     pub(crate) fn on_refused(&mut self, from: ValidatorId, parcel: Parcel) {
-        if let Some(cell) = cell_of(&mut self.copies, from, parcel) {
-            cell.sources.on_refused((from, cell.share));
+        if let Some(stretch) = stretch_of(&mut self.copies, from, parcel) {
+            stretch.sources.on_refused((from, stretch.run));
         }
     }
 
@@ -156,14 +169,16 @@ impl Heir {
         parcel: Parcel,
         chunk: (u32, u16, &[u8]),
     ) {
-        let Some(cell) = cell_of(&mut self.copies, from, parcel) else { return };
-        let Some(bytes) = cell.sources.on_chunk(cx.now, &mut self.line, (from, cell.share), chunk) else {
+        let Some(Stretch { run, pattern, sources, cells, .. }) = stretch_of(&mut self.copies, from, parcel)
+        else {
             return;
         };
-        if cell.pattern.fits(cell.share, &bytes) {
-            cx.count(Counter::BytesInherited, bytes.len());
-            cell.parcel = Some(bytes);
-            cell.sources.forget(cell.share);
+        let Some(bytes) = sources.on_chunk(cx.now, &mut self.line, (from, *run), chunk) else { return };
+        let size = bytes.len();
+        if let Some(true_cells) = pattern.open(*run, bytes.into()) {
+            cx.count(Counter::BytesInherited, size);
+            *cells = Some(true_cells);
+            sources.forget(|_| true);
         } else {
             self.line.on_forgery(cx, from);
         }
@@ -175,7 +190,7 @@ impl Heir {
         cx: &mut Context,
         library: &mut Library,
         rationing: &Rationing,
-        taken: [Option<Volume>; 2],
+        taken: [Option<Volume>; 3],
     ) -> io::Result<()> {
         let is_free = |volume: &Volume| !taken.contains(&Some(*volume));
         self.copies.retain(|volume, _| library.shelf.copying.contains(volume));
@@ -189,7 +204,9 @@ impl Heir {
         library.shelf.copying = self.copies.keys().copied().collect();
         let surplus = library.shelf.surplus().iter().copied().filter(is_free);
         let surplus = Vec::from_iter(surplus.take(cx.terms.volumes_ahead().max(1)));
+        // While anyone is excused, a volume may count as replaced only thanks to that surplus.
         if cx.now >= self.delete_at
+            && !cx.terms.is_excusing()
             && let Some(volume) = library.find_replaced(cx, surplus)
         {
             let bytes = library.shelf.delete_surplus(cx, volume)?;
@@ -225,8 +242,8 @@ impl Heir {
     fn copy(&mut self, cx: &mut Context, library: &mut Library, space: Space) -> io::Result<()> {
         self.throttle.adjust(cx, self.copies.values().all(|it| it.draft.is_none()));
         self.line.pace = Pace::copying(self.throttle.rate / 2);
-        let cells = self.copies.values().flat_map(|it| &it.draft).flat_map(|it| &it.cells);
-        self.line.begin_turn(cx.now, cells.map(|it| it.sources.awaited()).sum());
+        let stretches = self.copies.values().flat_map(|it| &it.draft).flat_map(|it| &it.stretches);
+        self.line.begin_turn(cx.now, stretches.map(|it| it.sources.awaited()).sum());
         let mut promised = self.promised_bytes();
         for (volume, mut copy) in std::mem::take(&mut self.copies).into_iter().rev() {
             if copy.draft.is_none()
@@ -263,14 +280,18 @@ impl Heir {
     }
 }
 
-/// The cell that `parcel` is of, if it is awaited.
-fn cell_of(copies: &mut BTreeMap<Volume, Copy>, from: ValidatorId, parcel: Parcel) -> Option<&mut Cell> {
-    let (Parcel::Cell(volume, stripe), share) = parcel.split(from) else { return None };
+/// The stretch that `parcel` is of, if it is awaited.
+fn stretch_of(
+    copies: &mut BTreeMap<Volume, Copy>,
+    from: ValidatorId,
+    parcel: Parcel,
+) -> Option<&mut Stretch> {
+    let (Parcel::Cell(volume, stripe), run) = parcel.split(from) else { return None };
     copies
         .get_mut(&volume)?
         .draft
         .as_mut()?
-        .cells
+        .stretches
         .iter_mut()
-        .find(|it| (it.stripe, it.share) == (stripe, share))
+        .find(|it| (it.stripe, it.run) == (stripe, run))
 }

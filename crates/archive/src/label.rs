@@ -64,7 +64,7 @@ impl Label {
         let end = size.checked_sub(FOOT_BYTES as u64).ok_or(Flaw::Damaged)?;
         let foot = disk.read(volume, end, FOOT_BYTES).ok_or(Flaw::Unread)?;
         let (hash, length) = <(Hash, u32)>::try_from_slice(&foot).map_err(|_| Flaw::Damaged)?;
-        let most = 2 * MAX_CATALOGUE_BYTES + terms.layout(volume).committee.count() * MAX_PART_BYTES;
+        let most = 2 * MAX_CATALOGUE_BYTES + terms.layout(volume).code.shares() * MAX_PART_BYTES;
         let start = end.checked_sub(length.into()).filter(|_| length as usize <= most);
         let label = disk.read(volume, start.ok_or(Flaw::Damaged)?, length as usize).ok_or(Flaw::Unread)?;
         let writer = terms.own_ids.iter().find(|&&id| checksum(terms, id, volume, &label) == hash);

@@ -1,37 +1,13 @@
-//! How an epoch's volumes are coded, and who keeps each of their shares.
-//!
-//! A volume is coded once, for the committee of its own epoch. Lay that committee and a later one each along the line from 0 to 1, by
-//! stake and in the order of member numbers. **A later member keeps every share that its stretch overlaps.** The shares of any 40% of
-//! the later stake then cover 40% of the line, and so decode.
+//! How an epoch's volumes are coded, and who keeps each of their shares now.
 
 use std::collections::BTreeSet;
 use std::sync::{Arc, OnceLock};
 
-use tidewater_chain::{Chain, Committee, Epoch, EpochNumber, Height, ValidatorId};
+use tidewater_chain::{Chain, Committee, Epoch, EpochNumber, Height, ValidatorId, ValidatorSet};
 
-use crate::Code;
-
-/// Names one of a volume's shares: the validator that it was coded for.
-pub type ShareId = ValidatorId;
-
-/// Each of `keepers` with each share that it keeps of the volumes that were `coded` for a committee, along the line.
-pub fn overlaps(coded: &Committee, keepers: &Committee) -> Vec<(ValidatorId, ShareId)> {
-    fn ends(of: &Committee, scale: u64) -> impl Iterator<Item = (ValidatorId, u128)> {
-        of.by_member().scan(0, move |end, id| {
-            *end += u128::from(of.stake(id)) * u128::from(scale);
-            Some((id, *end))
-        })
-    }
-    let (mut shares, mut stretches) =
-        (ends(coded, keepers.total()).peekable(), ends(keepers, coded.total()).peekable());
-    let mut pairs = Vec::new();
-    while let Some((&(keeper, keeper_end), &(share, share_end))) = stretches.peek().zip(shares.peek()) {
-        pairs.push((keeper, share));
-        stretches.next_if(|_| keeper_end <= share_end);
-        shares.next_if(|_| share_end <= keeper_end);
-    }
-    pairs
-}
+use crate::dealer::overlaps;
+use crate::run::Source;
+use crate::{Code, Dealer, ShareId, Table};
 
 /// The epochs that decide who keeps what.
 #[derive(Debug, Clone, Copy, Default, PartialEq, Eq)]
@@ -46,44 +22,75 @@ pub(crate) struct Era {
 
 /// For all the volumes of one epoch.
 pub(crate) struct Layout {
-    /// Whose stake they are coded for.
+    /// That epoch's.
     pub(crate) committee: Arc<Committee>,
     pub(crate) code: Code,
     pub(crate) first_height: Height,
-    /// The committees that may hold their shares, the latest first.
+    /// The committees that may hold their shares, the latest first, and the table of each if those are shards.
     pub(crate) keepers: Vec<(EpochNumber, Arc<Committee>)>,
+    dealt: Vec<Arc<Table>>,
     /// The shares that we are to hold.
     pub(crate) due: BTreeSet<ShareId>,
+    /// Those of the members whom we have excused, and our part of them.
+    pub(crate) vacant: BTreeSet<ShareId>,
+    pub(crate) adopted: BTreeSet<ShareId>,
     roster: OnceLock<Arc<Committee>>,
-    sources: OnceLock<BTreeSet<(ValidatorId, ShareId)>>,
+    sources: OnceLock<BTreeSet<Source>>,
+}
+
+fn shares_in(table: &Table, is_keeper: impl Fn(ValidatorId) -> bool) -> BTreeSet<ShareId> {
+    table.iter().filter(|it| is_keeper(it.0)).flat_map(|it| it.1.shares()).collect()
 }
 
 impl Layout {
-    pub(crate) fn new(chain: &Chain, epoch: &Epoch, era: Era, me: ValidatorId) -> Self {
+    pub(crate) fn new(
+        (chain, dealer): (&Chain, &mut Dealer),
+        epoch: &Epoch,
+        (era, excused): (Era, &ValidatorSet),
+        me: ValidatorId,
+    ) -> Self {
         let numbers = (epoch.number.max(era.settled)..=epoch.number.max(era.latest)).rev();
+        let keepers = Vec::from_iter(numbers.filter_map(|it| chain.epoch(it.into())));
+        let code = Code::of(epoch);
+        let dealt =
+            keepers.iter().filter(|_| code.has_shards()).map(|it| dealer.table(chain, epoch, it)).collect();
         let mut layout = Self {
             committee: epoch.committee.clone(),
-            code: Code::new(&epoch.committee),
+            code,
             first_height: epoch.first_height,
-            keepers: numbers.filter_map(|it| Some((it, chain.epoch(it.into())?.committee.clone()))).collect(),
+            keepers: keepers.iter().map(|it| (it.number, it.committee.clone())).collect(),
+            dealt,
             due: BTreeSet::new(),
+            vacant: BTreeSet::new(),
+            adopted: BTreeSet::new(),
             roster: OnceLock::new(),
             sources: OnceLock::new(),
         };
-        let present = layout.keepers.iter().filter(|(number, _)| *number == era.present);
-        layout.due =
-            present.flat_map(|(_, it)| layout.shares_in(it, me)).chain(layout.shares_of(me)).collect();
+        let present = keepers.iter().position(|it| it.number == era.present);
+        let due = present.into_iter().flat_map(|place| shares_in(&layout.table(place), |it| it == me));
+        layout.due = due.chain(layout.shares_of(me)).collect();
+        if layout.code.has_shards() {
+            layout.vacant = shares_in(&layout.table(0), |it| excused.contains(it));
+            layout.adopted = layout.part_of_vacant(excused, me);
+        }
         layout
     }
 
-    fn shares_in(&self, keepers: &Committee, keeper: ValidatorId) -> BTreeSet<ShareId> {
-        overlaps(&self.committee, keepers).into_iter().filter(|it| it.0 == keeper).map(|it| it.1).collect()
+    /// Those who are not `excused` share them out by stake, in the order of member numbers.
+    fn part_of_vacant(&self, excused: &ValidatorSet, me: ValidatorId) -> BTreeSet<ShareId> {
+        let committee = self.latest().1;
+        let heard = || committee.by_member().filter(|&it| !excused.contains(it));
+        let stake = |id| u128::from(committee.stake(id));
+        let (before, all): (u128, u128) =
+            (heard().take_while(|&it| it != me).map(stake).sum(), heard().map(stake).sum());
+        let place = |stake: u128| (stake * self.vacant.len() as u128 / all.max(1)) as usize;
+        self.vacant.iter().copied().take(place(before + stake(me))).skip(place(before)).collect()
     }
 
     /// What `keeper` keeps in the last committee that has it.
     pub(crate) fn shares_of(&self, keeper: ValidatorId) -> BTreeSet<ShareId> {
-        let last = self.keepers.iter().find(|(_, it)| it.contains(keeper));
-        last.map(|(_, it)| self.shares_in(it, keeper)).unwrap_or_default()
+        let last = self.keepers.iter().position(|(_, it)| it.contains(keeper));
+        last.map(|last| shares_in(&self.table(last), |it| it == keeper)).unwrap_or_default()
     }
 
     /// Whether `keeper` is in no committee from the `present` epoch on.
@@ -96,21 +103,29 @@ impl Layout {
         (self.keepers[0].0, &self.keepers[0].1)
     }
 
+    /// That of the keepers at this `place` among them. One that is not dealt is quicker to work out again than to keep.
+    pub(crate) fn table(&self, place: usize) -> Arc<Table> {
+        self.dealt
+            .get(place)
+            .cloned()
+            .unwrap_or_else(|| overlaps(&self.committee, &self.keepers[place].1).into())
+    }
+
     /// All the keepers, weighed for draws.
     pub(crate) fn roster(&self) -> &Arc<Committee> {
         self.roster
             .get_or_init(|| Committee::union(&Vec::from_iter(self.keepers.iter().rev().map(|it| &it.1))))
     }
 
-    /// Each keeper with each share that it may hold.
-    pub(crate) fn sources(&self) -> impl Iterator<Item = (ValidatorId, ShareId)> {
-        let all = || self.keepers.iter().flat_map(|(_, it)| overlaps(&self.committee, it)).collect();
+    /// Each keeper with each run of shares that it may hold.
+    pub(crate) fn sources(&self) -> impl Iterator<Item = Source> {
+        let all = || (0..self.keepers.len()).flat_map(|it| Arc::unwrap_or_clone(self.table(it))).collect();
         self.sources.get_or_init(all).iter().copied()
     }
 
-    /// Those of them from which `me` could copy `share`.
-    pub(crate) fn sources_of(&self, share: ShareId, me: ValidatorId) -> Vec<(ValidatorId, ShareId)> {
-        self.sources().filter(|it| it.1 == share && it.0 != me).collect()
+    /// The keepers from which `me` could copy `share`.
+    pub(crate) fn holders_of(&self, share: ShareId, me: ValidatorId) -> BTreeSet<ValidatorId> {
+        self.sources().filter(|it| it.1.shares().contains(&share) && it.0 != me).map(|it| it.0).collect()
     }
 
     /// Whether any other committee than its own keeps them.

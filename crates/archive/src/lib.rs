@@ -1,14 +1,15 @@
 //! The coded archive. `docs/design/archive.md` explains it.
 //!
 //! The final chain is cut into **volumes** of a few dozen blocks, and each volume into **stripes**. A stripe is coded
-//! into one **cell** for each validator, sized by stake, so that the cells of any 40% of the stake give it back. A
-//! validator's cells of one volume are its **share**. It drops the volume's blocks only if its disk is short of room, and
-//! 80% of the stake has just read its shares and found them sound. When the committee changes, shares are handed on whole.
+//! into one **cell** for each **share** of the volume. Validators keep shares by stake, so that those of any 40% give it back. A
+//! validator drops the volume's blocks only if its disk is short of room, and enough of the stake has just read its shares and
+//! found them sound. When the committee changes, a few shares are handed on whole.
 //!
 //! An [`Archivist`] does all of that for one validator, apart from consensus. It has no sockets, clocks, threads or
 //! unseeded randomness, and reaches the disk only through the [`Disk`] that it is lent. So the node and the simulator drive
 //! the very same code.
 
+mod adopter;
 mod appeal;
 mod archivist;
 mod audit;
@@ -16,6 +17,7 @@ mod calls;
 mod catalogue;
 mod code;
 mod context;
+mod dealer;
 mod donor;
 mod download;
 mod feeder;
@@ -40,24 +42,29 @@ mod question;
 mod rationing;
 mod rescue;
 mod roll;
+mod roots;
 mod route;
+mod run;
 mod sampler;
 mod scrubbing;
 mod seats;
 mod server;
 mod shelf;
+mod silence;
 mod stock;
 mod ties;
 
 pub use archivist::{Archivist, Borrower, Setup};
 pub use code::Code;
 pub use context::{Volume, volume_blocks};
+pub use dealer::{Dealer, Table};
 pub use io::{Answer, Counter, Disk, Outlook, Output, Question, Sample, Space};
-pub use layout::{ShareId, overlaps};
 pub use message::{Custody, Finding, Grade, Message, Parcel, Standing, Word};
 pub use policy::{
-    CHUNK_BYTES, DEFAULT_RETAINED_BLOCKS, HOLDING_PERCENT, MAX_QUESTIONS, OFFERED_VOLUMES, check_retention,
+    CHUNK_BYTES, DEFAULT_RETAINED_BLOCKS, HOLDING_PERCENT, MAX_QUESTIONS, MOST_EXTRA_RUNS, OFFERED_VOLUMES,
+    check_retention,
 };
+pub use run::{Run, ShareId};
 pub use scrubbing::scrub_rest;
 pub use stock::{Shortfall, Stock};
 pub use ties::Refusal;

@@ -12,9 +12,11 @@ use tidewater_rotor::{Time, Urn};
 use crate::audit::Auditor;
 use crate::context::{Context, Terms};
 use crate::layout::Layout;
-use crate::policy::{ANSWERING_PERCENT, HOLDING_PERCENT, RESPITE, TIMEOUT};
+use crate::policy::{ANSWERING_PERCENT, HOLDING_PERCENT, MOST_EXCUSED_PERCENT, RESPITE, TIMEOUT};
 use crate::poll::{Poll, calling_time, percent};
-use crate::{Finding, Message, Volume, Word, volume_blocks};
+use crate::run::Source;
+use crate::silence::outlasts_losses;
+use crate::{Finding, Message, Run, Volume, Word, volume_blocks};
 
 pub(crate) struct Roll {
     layout: Arc<Layout>,
@@ -23,16 +25,18 @@ pub(crate) struct Roll {
     /// Paces the requests for audits.
     audit: Poll<()>,
     pub(crate) audit_began_at: Option<Time>,
-    /// What each has found by reading its share, after when it said so.
-    findings: BTreeMap<ValidatorId, (Time, Finding)>,
+    /// What each has found by reading its share, after when it said so, and the extra shards that it has read.
+    findings: BTreeMap<ValidatorId, (Time, Finding, Vec<Run>)>,
+    /// The extra shards that each has named with a word.
+    extras: BTreeMap<ValidatorId, Vec<Run>>,
     /// The blocks of those who hold only some.
     remnants: BTreeMap<ValidatorId, u64>,
 }
 
 impl Roll {
     pub(crate) fn new(terms: &Terms, volume: Volume) -> Self {
-        let (poll, audit, findings, remnants) = Default::default();
-        Self { layout: terms.layout(volume), poll, audit, audit_began_at: None, findings, remnants }
+        let (poll, audit, findings, extras, remnants) = Default::default();
+        Self { layout: terms.layout(volume), poll, audit, audit_began_at: None, findings, extras, remnants }
     }
 
     /// Whether all have been called, and have had time to answer.
@@ -63,8 +67,41 @@ impl Roll {
         }
     }
 
-    pub(crate) fn on_audited(&mut self, now: Time, from: ValidatorId, finding: Finding) {
-        self.findings.insert(from, (now, finding));
+    pub(crate) fn on_audited(&mut self, now: Time, from: ValidatorId, finding: Finding, extras: &[Run]) {
+        self.findings.insert(from, (now, finding, self.credible(from, extras)));
+    }
+
+    pub(crate) fn on_extras(&mut self, from: ValidatorId, extras: &[Run]) {
+        let extras = self.credible(from, extras);
+        // It may have read its file before it had these.
+        if self.findings.get(&from).is_some_and(|it| it.2 != extras) {
+            self.findings.remove(&from);
+        }
+        self.extras.insert(from, extras);
+    }
+
+    /// As many of the shards in these `runs` as exist, up to twice what `peer`'s stake stands for. Nobody adopts more.
+    fn credible(&self, peer: ValidatorId, runs: &[Run]) -> Vec<Run> {
+        let (code, committee) = (&self.layout.code, self.layout.latest().1);
+        let shards = if code.has_shards() { code.shares() } else { 0 };
+        let fair = (u128::from(committee.stake(peer)) * shards as u128).div_ceil(committee.total().into());
+        let named = runs.iter().flat_map(|it| it.shares()).take(2 * fair as usize);
+        Run::covering(named.filter(|&it| usize::from(it) < shards))
+    }
+
+    /// Each peer with each run of extra shards that it has named.
+    pub(crate) fn extras(&self) -> impl Iterator<Item = Source> {
+        self.extras.iter().flat_map(|(&peer, runs)| runs.iter().map(move |&run| (peer, run)))
+    }
+
+    /// Whether these `holders`, each with its extra shards, make up for another copy.
+    fn are_enough<'a>(&self, holders: impl Iterator<Item = (ValidatorId, &'a [Run])>) -> bool {
+        let holders = BTreeMap::from_iter(holders);
+        let part = percent(self.layout.latest().1, holders.keys().copied());
+        part >= HOLDING_PERCENT
+            || (!self.layout.vacant.is_empty()
+                && part >= 100 - MOST_EXCUSED_PERCENT
+                && outlasts_losses(&self.layout, &holders))
     }
 
     pub(crate) fn on_remnants(&mut self, from: ValidatorId, blocks: u64) {
@@ -110,7 +147,8 @@ impl Roll {
 
     /// Whether so much of the latest committee claims the same as `ours` that an [audit](Self::audit) may succeed.
     pub(crate) fn is_claimed(&self, terms: &Terms, ours: Finding) -> bool {
-        percent(self.layout.latest().1, self.claimants(terms, ours)) >= HOLDING_PERCENT
+        let extras = |id| self.extras.get(&id).map_or(&[][..], Vec::as_slice);
+        self.are_enough(self.claimants(terms, ours).map(|id| (id, extras(id))))
     }
 
     /// Says whether as much has just read its shares, so that other copies may go. Until then it asks those who have not.
@@ -126,11 +164,11 @@ impl Roll {
             return false;
         }
         self.audit_began_at.get_or_insert(cx.now);
-        self.findings.retain(|_, (at, finding)| cx.now < *at + RESPITE && *finding == ours);
+        self.findings.retain(|_, (at, finding, _)| cx.now < *at + RESPITE && *finding == ours);
         let (read, unread): (Vec<_>, Vec<_>) =
             self.claimants(cx.terms, ours).partition(|id| self.findings.contains_key(id));
         let is_ours_read = read.contains(&cx.terms.me);
-        if is_ours_read && percent(self.layout.latest().1, read.into_iter()) >= HOLDING_PERCENT {
+        if is_ours_read && self.are_enough(read.into_iter().map(|id| (id, &self.findings[&id].2[..]))) {
             return true;
         }
         if !is_ours_read {

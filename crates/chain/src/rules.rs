@@ -164,6 +164,11 @@ impl Rules {
         self.protocol >= 3
     }
 
+    /// Whether the archive codes this epoch's volumes into equal shards, and not into one share for each member.
+    pub fn archives_in_shards(&self) -> bool {
+        self.protocol >= 3
+    }
+
     /// Whether a block is invalid if a transfer from the fee account opens an account beyond `max_accounts`.
     pub fn caps_fee_sweeps(&self) -> bool {
         self.protocol >= 3

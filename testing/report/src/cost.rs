@@ -30,6 +30,8 @@ pub(super) struct Cost {
     pub(super) follower_rss_mb_max: Option<f64>,
     /// The largest data folder, each as it was last seen.
     pub(super) disk_mb_max: Option<f64>,
+    /// The shares that were copied or remade after changes of committee, in percent of those that are kept at the end.
+    pub(super) handover_copied_percent: Option<f64>,
     /// The most that an honest validator's data folder grew for each final transfer, once a third of the load was over.
     pub(super) disk_bytes_per_transfer_max: Option<f64>,
     /// The UDP payload that the mean honest validator received during the load, for each transfer made final in it.
@@ -168,6 +170,7 @@ pub(super) fn measure(
     };
     let last_seen = samples.chunk_by(|a, b| a.validator == b.validator).filter_map(<[_]>::last);
     Ok(Cost {
+        handover_copied_percent: handover_copied_percent(&samples),
         disk_mb_max: last_seen.map(|sample| sample.disk_mb).reduce(f64::max),
         received_bytes_per_transfer: per_transfer("net_received_bytes"),
         received_datagrams_per_transfer: per_transfer("net_received_datagrams"),
@@ -237,6 +240,16 @@ fn rise(load: &Range<Micros>, values: impl Iterator<Item = (Micros, f64)> + Clon
         (count > 0.0).then(|| sum / count)
     };
     Some(mean(load.end - third_us)? - mean(load.start + third_us)?)
+}
+
+/// It counts the drain too, in which a hand-over may end. A leaver that has been switched off keeps nothing.
+fn handover_copied_percent(samples: &[Sample]) -> Option<f64> {
+    let lasts = || samples.chunk_by(is_one_life).filter_map(<[_]>::last);
+    let names = ["archive{what=bytes_inherited}", "archive{what=bytes_remade}"];
+    let copied = lasts().flat_map(|it| &it.counters).flat_map(|it| names.map(|name| total(it, name)));
+    let end = lasts().map(|it| it.at_us).max()?;
+    let kept_mb: f64 = lasts().filter(|it| it.at_us + 3 * SECOND >= end).map(|it| it.shares_mb).sum();
+    Some(100.0 * copied.sum::<f64>() / 1e6 / kept_mb).filter(|it| it.is_finite())
 }
 
 /// By validator and time. One that did not answer is taken to have counted nothing until it next did.

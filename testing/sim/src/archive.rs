@@ -220,7 +220,7 @@ impl World<'_> {
                 let (tip, first) = (host.disk.height(), host.disk.oldest());
                 host.disk.drop_below(height);
                 self.trace(format_args!("{index} drops the blocks below {height}"));
-                if honest { self.oracle.on_dropped(id, first..height, tip) } else { Ok(()) }
+                if honest { self.oracle.on_dropped((self.now, id), first..height, tip) } else { Ok(()) }
             }
             Output::Answer(ticket, answer) if honest => {
                 self.oracle.on_recalled(self.now, id, process.archiver.questions[ticket as usize], &answer)

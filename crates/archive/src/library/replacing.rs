@@ -7,14 +7,28 @@ use super::Library;
 use crate::context::Context;
 use crate::policy::{AUDITS_AT_ONCE, PATIENCE};
 use crate::roll::Roll;
-use crate::{Finding, Message, Volume};
+use crate::{Finding, Message, Run, Volume};
 
 impl Library {
-    /// Whether 80% of the stake, and we, have just read all our shares of `volume`. They are asked to for as long as this is.
+    /// Whether enough of the stake, and we, have just read all our shares of `volume`. They are asked to for as long as this is.
     /// No copy of any kind is given up on less.
     pub(crate) fn is_replaced(&mut self, cx: &mut Context, volume: Volume) -> bool {
         let ours = self.shelf.finding(cx, volume);
-        ours.is_some_and(|ours| self.rolls.call(cx, volume).audit(cx, &mut self.auditor, volume, ours))
+        ours.is_some_and(|ours| {
+            self.note_own_extras(cx, volume);
+            self.rolls.call(cx, volume).audit(cx, &mut self.auditor, volume, ours)
+        })
+    }
+
+    fn note_own_extras(&mut self, cx: &mut Context, volume: Volume) {
+        if cx.terms.is_excusing() {
+            let extras = self.shelf.extras(cx, volume);
+            self.on_extras(cx.terms.me, volume, &extras);
+        }
+    }
+
+    pub(crate) fn on_extras(&mut self, from: ValidatorId, volume: Volume, extras: &[Run]) {
+        self.rolls.peek(volume).into_iter().for_each(|roll| roll.on_extras(from, extras));
     }
 
     /// Whether enough have long claimed their shares of some volume, and too few have read them.
@@ -31,6 +45,7 @@ impl Library {
     /// One of `volumes` that [is replaced](Self::is_replaced), for a copy that goes now. Only the first few that may be are audited.
     pub(crate) fn find_replaced(&mut self, cx: &mut Context, mut volumes: Vec<Volume>) -> Option<Volume> {
         volumes.retain(|&it| {
+            self.note_own_extras(cx, it);
             self.shelf.finding(cx, it).is_some_and(|ours| self.rolls.call(cx, it).is_claimed(cx.terms, ours))
         });
         volumes
@@ -45,17 +60,27 @@ impl Library {
         self.rolls.peek(volume).into_iter().for_each(Roll::end_audit);
     }
 
-    pub(crate) fn on_audited(&mut self, now: Time, from: ValidatorId, volume: Volume, finding: Finding) {
-        self.rolls.peek(volume).into_iter().for_each(|roll| roll.on_audited(now, from, finding));
+    pub(crate) fn on_audited(
+        &mut self,
+        now: Time,
+        from: ValidatorId,
+        volume: Volume,
+        finding: Finding,
+        extras: &[Run],
+    ) {
+        self.rolls.peek(volume).into_iter().for_each(|roll| roll.on_audited(now, from, finding, extras));
     }
 
     /// Reads on in the shares that we or our peers have asked about.
     pub(crate) fn audit(&mut self, cx: &mut Context) {
         for (asker, volume, finding) in self.auditor.read(cx, &mut self.shelf) {
+            let extras = self.shelf.extras(cx, volume);
             if asker == cx.terms.me {
-                self.on_audited(cx.now, asker, volume, finding);
-            } else {
+                self.on_audited(cx.now, asker, volume, finding, &extras);
+            } else if extras.is_empty() {
                 cx.send(asker, Message::Audited(volume, finding));
+            } else {
+                cx.send(asker, Message::AuditedExtras(volume, finding, extras));
             }
         }
     }

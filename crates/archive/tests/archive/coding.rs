@@ -6,7 +6,7 @@ use proptest::prelude::*;
 use rand::seq::SliceRandom;
 use rand::{RngCore, SeedableRng};
 use rand_chacha::ChaCha8Rng;
-use tidewater_archive::{Code, overlaps};
+use tidewater_archive::{Code, Dealer};
 use tidewater_chain::testing::TestChain;
 use tidewater_chain::{Hash, Stake, ValidatorId, merkle};
 
@@ -51,11 +51,12 @@ proptest! {
         founders in prop::collection::vec(prop_oneof![Just(1_u64), 1..20_u64, 1..1_000_000_u64], 1..12),
         heirs in prop::collection::vec(prop_oneof![Just(1_u64), 1..20_u64, 1..1_000_000_u64], 1..10),
     ) {
-        let [coded, keepers] = [&founders, &heirs].map(|it| TestChain::new(it).chain.genesis_committee().clone());
-        let (code, kept) = (Code::new(&coded), overlaps(&coded, &keepers));
+        let [first, later] = [&founders, &heirs].map(|it| TestChain::new(it).chain);
+        let (coded, keepers) = (first.latest_epoch(), later.genesis_committee());
+        let (code, kept) = (Code::of(coded), Dealer::default().table(&first, coded, later.latest_epoch()));
         for set in 0..1_u32 << heirs.len() {
             let stake = keepers.ids().filter(|id| set >> id & 1 == 1).map(|id| keepers.stake(id)).sum();
-            let shares = BTreeSet::from_iter(kept.iter().filter(|it| set >> it.0 & 1 == 1).map(|it| it.1));
+            let shares = BTreeSet::from_iter(kept.iter().filter(|it| set >> it.0 & 1 == 1).flat_map(|it| it.1.shares()));
             let pieces: usize = shares.into_iter().map(|share| code.pieces(share).len()).sum();
             prop_assert!(pieces >= code.needed() || !keepers.reaches(stake, 40));
         }

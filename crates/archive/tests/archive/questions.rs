@@ -106,7 +106,11 @@ fn a_turn_takes_up_four_questions_and_then_codes() {
 
 /// The last validator has leapt over 48 full blocks, which only one peer can give, and only whole.
 fn after_a_leap_with_one_holder() -> World {
-    let mut world = World::new(&[19, 20, 21, 20, 20], &[24_000; 48]);
+    leap_with_one_holder(World::new)
+}
+
+fn leap_with_one_holder(world: fn(&[u64], &[u64]) -> World) -> World {
+    let mut world = world(&[19, 20, 21, 20, 20], &[24_000; 48]);
     [0, 1, 3, 4].into_iter().for_each(|id| world.stop(id));
     world.run_until(|world| world.members[2].disk.files.len() == 16);
     world.replace_disk(4);
@@ -128,7 +132,15 @@ fn shares_are_remade_beside_searches_of_whole_blocks() {
 /// Another client keeps five questions in hand, so that a block can take longer than one question lasts.
 #[test]
 fn a_block_that_is_slow_to_come_whole_is_not_unavailable() {
-    let mut world = after_a_leap_with_one_holder();
+    ask_beside_another_client(after_a_leap_with_one_holder());
+}
+
+#[test]
+fn a_block_of_shards_that_is_slow_to_come_whole_is_not_unavailable() {
+    ask_beside_another_client(leap_with_one_holder(World::sharded));
+}
+
+fn ask_beside_another_client(mut world: World) {
     for height in [6, 11, 16] {
         for number in 0..5 {
             world.put(4, Question::Block(height + 6 * number + 4));

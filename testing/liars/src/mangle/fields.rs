@@ -322,11 +322,21 @@ impl Mangle for snapshot::Message {
     }
 }
 
+impl Mangle for archive::Run {
+    fn mangle(&mut self, dice: &mut Dice) {
+        one_of!(dice; &mut self.first, &mut self.count);
+    }
+}
+
 impl Mangle for archive::Parcel {
     fn mangle(&mut self, dice: &mut Dice) {
         let (mut volume, mut stripe, mut share) = match *self {
             Self::Proof(ref mut height) | Self::Block(ref mut height) | Self::Scraps(ref mut height) => {
                 return height.mangle(dice);
+            }
+            Self::Cells(ref mut volume, ref mut stripe, ref mut run)
+            | Self::SpareCells(ref mut volume, ref mut stripe, ref mut run) => {
+                return one_of!(dice; volume, stripe, run);
             }
             Self::Catalogue(volume) | Self::Gift(volume) => (volume, 0, None),
             Self::Cell(volume, stripe) | Self::Stripe(volume, stripe) | Self::SpareCell(volume, stripe) => {
@@ -372,6 +382,8 @@ impl Mangle for archive::Message {
             }
             Self::Audit(volume) => volume.mangle(dice),
             Self::Audited(volume, finding) => one_of!(dice; volume, finding),
+            Self::Extras(volume, runs) => one_of!(dice; volume, runs),
+            Self::AuditedExtras(volume, finding, runs) => one_of!(dice; volume, finding, runs),
             Self::Remnants(volume, blocks) => one_of!(dice; volume, blocks),
             Self::Word(volume, word) => one_of!(dice; volume, word),
             Self::WordIn(volume, word, covers) => one_of!(dice; volume, word, covers),

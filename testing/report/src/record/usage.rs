@@ -26,6 +26,9 @@ pub struct Sample {
     pub peak_rss_mb: f64,
     /// What its data folder takes on the disk.
     pub disk_mb: f64,
+    /// The size of its shares of the archive.
+    #[serde(default)]
+    pub shares_mb: f64,
     /// Processor time by the name of the thread, less any number.
     pub thread_ms: BTreeMap<String, f64>,
     /// How long those threads could have run, and had no core.

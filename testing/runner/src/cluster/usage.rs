@@ -87,6 +87,7 @@ async fn sample(api: Api, validator: ValidatorId, pid: u32, data: PathBuf) -> Op
     let scrape = async { api.get(validator, "/metrics").timeout(SCRAPE_PATIENCE).send().await?.text().await };
     let counters = scrape.await.ok().map(|text| counters(&text));
     let disk_mb = bytes_on_disk(&data) as f64 / 1e6;
+    let shares_mb = bytes_in_files(&data.join("shares")) as f64 / 1e6;
     Some(Sample {
         at_us,
         validator,
@@ -95,6 +96,7 @@ async fn sample(api: Api, validator: ValidatorId, pid: u32, data: PathBuf) -> Op
         rss_mb,
         peak_rss_mb,
         disk_mb,
+        shares_mb,
         thread_ms,
         queued_ms,
         counters,
@@ -105,6 +107,13 @@ async fn sample(api: Api, validator: ValidatorId, pid: u32, data: PathBuf) -> Op
 fn bytes_on_disk(path: &Path) -> u64 {
     let inside = fs::read_dir(path).into_iter().flatten().flatten().map(|entry| bytes_on_disk(&entry.path()));
     fs::metadata(path).map_or(0, |metadata| metadata.blocks() * 512) + inside.sum::<u64>()
+}
+
+/// The same by their lengths.
+fn bytes_in_files(path: &Path) -> u64 {
+    let inside =
+        fs::read_dir(path).into_iter().flatten().flatten().map(|entry| bytes_in_files(&entry.path()));
+    fs::metadata(path).ok().filter(fs::Metadata::is_file).map_or(0, |it| it.len()) + inside.sum::<u64>()
 }
 
 /// Reads the `stat` file of a process or a thread: see proc(5).

@@ -112,3 +112,31 @@ fn damage_to_a_share_that_nobody_reads_is_mended() {
 fn short_volumes_are_caught_up_on_faster_than_one_to_a_roll_call() {
     assert_eq!(crate::play(&Plan::draw_for_protocol_1(112_102_006), false).0, Ok(()));
 }
+
+/// The liar votes, and gives no use of its shares. The oracle checks at each drop that the rest would outlast further losses.
+#[test]
+fn with_a_quarter_gone_for_good_logs_stop_growing() {
+    for seed in 0..4 {
+        let plan = Plan {
+            protocol: 3,
+            lie: Some(Lie::Censor),
+            byzantine: vec![2],
+            doomed: vec![0, 1],
+            faults: [0, 1].map(|host| (10 * SECOND, Fault::Crash { host, after_commands: 0 })).into(),
+            heal_at: 200 * SECOND,
+            replay_window: 8,
+            most_spare_blocks: Some(0),
+            ..Plan::calm(seed, vec![13, 12, 9, 17, 19, 15, 15])
+        };
+        let cluster = crate::cluster::Cluster::new(&plan);
+        let mut world = crate::world::World::new(&plan, &cluster, false);
+        let [before, after, later] = [65, 150, 190].map(|second| {
+            assert_eq!(world.run_until(second * SECOND), Ok(()), "seed {seed}");
+            world.hosts[3..].iter().map(|it| it.disk.height() - it.disk.first()).max().unwrap()
+        });
+        assert!(
+            before > 60 && after.max(later) < 30,
+            "seed {seed}: logs of {before}, {after} and {later} blocks"
+        );
+    }
+}

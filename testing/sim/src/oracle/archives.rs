@@ -1,11 +1,12 @@
 //! Promise 3 once blocks are dropped: none goes before enough shares are durable, every answer about one is right, and in
 //! the end every validator has its shares and can answer. No share is deleted, and no leaver released, before a later committee has enough.
 
+use std::cell::RefCell;
 use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
 use std::sync::Arc;
 
-use tidewater_archive::{Answer, Counter, Question, ShareId, Volume, volume_blocks};
+use tidewater_archive::{Answer, Code, Counter, Dealer, Question, ShareId, Volume, volume_blocks};
 use tidewater_chain::{Block, Epoch, Height, ValidatorId};
 
 use super::{Verdict, require};
@@ -26,6 +27,7 @@ pub(crate) struct Archives<'a> {
     cluster: &'a Cluster,
     /// The shares of each volume that each validator has ever had durably, and those in its last file.
     held: BTreeMap<(Volume, ValidatorId), [BTreeSet<ShareId>; 2]>,
+    dealer: RefCell<Dealer>,
     released: BTreeSet<ValidatorId>,
     /// Who has rebuilt something for a client since the healing.
     answered: BTreeSet<ValidatorId>,
@@ -39,8 +41,18 @@ pub(crate) struct Archives<'a> {
 
 impl<'a> Archives<'a> {
     pub(super) fn new(plan: &'a Plan, cluster: &'a Cluster) -> Self {
-        let (held, released, answered, busy_since) = Default::default();
-        Self { plan, cluster, held, released, answered, busy_since, dropped: 0, has_lost_blocks: false }
+        let (held, dealer, released, answered, busy_since) = Default::default();
+        Self {
+            plan,
+            cluster,
+            held,
+            dealer,
+            released,
+            answered,
+            busy_since,
+            dropped: 0,
+            has_lost_blocks: false,
+        }
     }
 
     fn epoch_of(&self, volume: Volume) -> &'a Epoch {
@@ -49,6 +61,10 @@ impl<'a> Archives<'a> {
 
     /// The shares of `volume` that `id` is to keep in `epoch`.
     fn due(&self, volume: Volume, epoch: &Epoch, id: ValidatorId) -> BTreeSet<ShareId> {
+        if self.epoch_of(volume).rules.archives_in_shards() {
+            let table = self.dealer.borrow_mut().table(&self.cluster.chain, self.epoch_of(volume), epoch);
+            return table.iter().filter(|it| it.0 == id).flat_map(|it| it.1.shares()).collect();
+        }
         let stretch = |of: &Epoch, id, scale: &Epoch| {
             let (of, scale) = (&of.committee, u128::from(scale.committee.total()));
             let start: u64 =
@@ -72,6 +88,29 @@ impl<'a> Archives<'a> {
             let holders =
                 epoch.committee.ids().filter(|&id| self.plan.byzantine.contains(&id) || has_all(id));
             test(epoch) && epoch.committee.reaches(holders.map(|id| epoch.committee.stake(id)).sum(), 80)
+        })
+    }
+
+    /// Whether, in some epoch, the honest have had enough shards of `volume` to outlast the loss of all that could go with the liars.
+    /// It takes away those first who have most for their stake, and trusts no table.
+    fn outlasts_losses(&self, volume: Volume) -> bool {
+        let mut epochs = self.cluster.chain.epochs().skip(self.epoch_of(volume).number as usize);
+        epochs.any(|Epoch { committee, .. }| {
+            let (liars, honest): (Vec<_>, Vec<_>) =
+                committee.ids().partition(|id| self.plan.byzantine.contains(id));
+            let ever = |id| Some((committee.stake(id), &self.held.get(&(volume, id))?[0]));
+            let mut holders = Vec::from_iter(honest.into_iter().filter_map(ever));
+            holders.sort_by_key(|(stake, shards)| {
+                std::cmp::Reverse(((shards.len() as u128) << 64) / u128::from(*stake))
+            });
+            let mut lost = liars.into_iter().map(|id| committee.stake(id)).sum::<u64>();
+            holders.retain(|(stake, _)| {
+                let stays = committee.exceeds(lost + stake, 40);
+                lost += if stays { 0 } else { *stake };
+                stays
+            });
+            BTreeSet::from_iter(holders.into_iter().flat_map(|it| it.1)).len()
+                >= Code::of(self.epoch_of(volume)).needed()
         })
     }
 
@@ -112,13 +151,19 @@ impl<'a> Archives<'a> {
 
     /// Whether those who are `running` have too few shares of `volume`, and lack a whole copy of some block.
     fn is_lost(&self, volume: Volume, running: &[(ValidatorId, &Disk)]) -> bool {
-        let (coded, blocks) = (&self.epoch_of(volume).committee, volume_blocks(&self.cluster.chain));
+        let (coded, blocks) = (self.epoch_of(volume), volume_blocks(&self.cluster.chain));
         let holders = running.iter().filter(|(_, disk)| disk.shelf.has_sound(volume));
         let shares = holders.filter_map(|(id, _)| self.held.get(&(volume, *id))).flat_map(|[_, last]| last);
-        let stake = BTreeSet::from_iter(shares).into_iter().map(|&it| coded.stake(it)).sum();
+        let shares = BTreeSet::from_iter(shares);
+        let decodes = match coded.rules.archives_in_shards() {
+            true => shares.len() >= Code::of(coded).needed(),
+            false => {
+                coded.committee.reaches(shares.into_iter().map(|&it| coded.committee.stake(it)).sum(), 40)
+            }
+        };
         let is_whole =
             |place| running.iter().any(|(_, disk)| disk.whole_or_left(volume * blocks + place).is_some());
-        !coded.reaches(stake, 40) && !(1..=blocks).all(is_whole)
+        !decodes && !(1..=blocks).all(is_whole)
     }
 
     pub(crate) fn has_answered(&self, id: ValidatorId) -> bool {
@@ -135,19 +180,30 @@ impl<'a> Archives<'a> {
             Counter::StripesRebuilt => paths.reach("archive: a stripe rebuilt"),
             Counter::Forgeries => paths.reach("archive: a forgery caught"),
             Counter::SharesInherited => paths.reach("archive: a share copied from its former holder"),
-            Counter::BytesInherited | Counter::BlocksFed | Counter::BytesServed | Counter::Refusals => {}
+            Counter::BytesInherited
+            | Counter::BytesRemade
+            | Counter::BlocksFed
+            | Counter::BytesServed
+            | Counter::Refusals => {}
         }
     }
 
-    pub(super) fn on_dropped(&mut self, id: ValidatorId, heights: Range<Height>, tip: Height) -> Verdict {
+    pub(super) fn on_dropped(
+        &mut self,
+        (now, id): (Micros, ValidatorId),
+        heights: Range<Height>,
+        tip: Height,
+    ) -> Verdict {
+        let may_excuse = u128::from(now) >= self.cluster.chain.long_absence().as_micros();
         let retained = self.plan.retained(id);
         require!(heights.end + retained <= tip + 1, "retained", "{id} drops {heights:?} at height {tip}");
         for volume in heights.map(|height| (height - 1) / volume_blocks(&self.cluster.chain)) {
-            require!(
-                self.is_kept(volume, |_| true),
-                "shares first",
-                "{id} drops volume {volume}, of which too few hold a share"
-            );
+            // Under four fifths will do only for shards, and once a silent member can have been excused.
+            let is_kept = match self.epoch_of(volume).rules.archives_in_shards() {
+                true => (self.is_kept(volume, |_| true) || may_excuse) && self.outlasts_losses(volume),
+                false => self.is_kept(volume, |_| true),
+            };
+            require!(is_kept, "shares first", "{id} drops volume {volume}, of which too few hold a share");
         }
         Ok(())
     }

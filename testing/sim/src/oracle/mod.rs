@@ -479,9 +479,14 @@ impl<'a> Oracle<'a> {
         Ok(())
     }
 
-    pub(super) fn on_dropped(&mut self, id: ValidatorId, heights: Range<Height>, tip: Height) -> Verdict {
+    pub(super) fn on_dropped(
+        &mut self,
+        (now, id): (Micros, ValidatorId),
+        heights: Range<Height>,
+        tip: Height,
+    ) -> Verdict {
         self.paths.reach("archive: blocks dropped");
-        self.archives.on_dropped(id, heights, tip)
+        self.archives.on_dropped((now, id), heights, tip)
     }
 
     /// An archivist hands its validator a block as final.
