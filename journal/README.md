@@ -163,6 +163,7 @@ A page called *attacked* tells of an attempt to break a design, and is listed af
 - [Flow control from validators' own queues](flow-control.md): how large a block may be, and fixed deadlines; partly *replaced*
 - [Making overload level off](levelling-off.md): seeing queues that are outside the process; *replaced*
 - [Congestion control](congestion-control.md): measuring what links lose and deliver, with no setting
+- [One rate](one-rate.md): a share for catching up, and what was tried for a ramp, for loss and for a late first block
 - [Congestion control, after 1,200 real validators](congestion-among-many.md): bursts, a backlog that skips hid, and a brake that wasted the line
 - [What an absent fifth costs the rest](sending-to-the-dead.md): no pieces for the dead, no hopeless votes to all, and a floor for small stakes
 - [One skipped window must not cost the next](skips-that-spread.md): checks that nobody needed, and a way to check less that we did not take
@@ -332,7 +333,6 @@ The page that links to each says what it gained, and why it was not taken.
 - [`fewer-timers-and-jobs`](patches/fewer-timers-and-jobs.patch): fewer timers and jobs for small slices
 - [`trailing-validators`](patches/trailing-validators.patch): routing around validators that trail, and the switches that found the causes
 - [`one-rate`](patches/one-rate.patch): an assured block and a ramp, in place of urgency and the slow start
-- [`overload-rates`](patches/overload-rates.patch): rates that suit `bench-overload`'s three cores
 - [`sorted-buckets`](patches/sorted-buckets.patch): sorting a signature sum's points by digit
 
 ## The bugs

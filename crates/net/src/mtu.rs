@@ -18,9 +18,9 @@ pub(crate) const RUN_GAUGE: usize = MAX_HALF_BYTES - 1;
 const MISSES: u8 = 5;
 const TRIES_PER_ROUND: u8 = 2 * MISSES;
 const TRY_INTERVAL: Duration = Duration::from_millis(500);
-/// The time between rounds. In a large committee it grows, so that all links together begin about 40 a second.
+/// The time between rounds. In a large committee it grows, so that all links together begin about 13 a second.
 const ROUND_INTERVAL: Duration = Duration::from_secs(5);
-const ROUND_INTERVAL_PER_VALIDATOR: Duration = Duration::from_millis(25);
+const ROUND_INTERVAL_PER_VALIDATOR: Duration = Duration::from_millis(75);
 const REFUSAL_LIFETIME: Duration = Duration::from_secs(60);
 
 #[derive(Default)]
