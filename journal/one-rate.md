@@ -3,6 +3,10 @@
 **The problem.** The chain spent capacity that it had never shown. Validators that came back were served whatever "24,000 less the live block" left, about five times the live traffic, and that burst was then taken for the capacity. So most of the tail of a fifth's absence was its return.
 And rules undid rules. A stall halved the limit down to 250, so transfers expired, so urgency overrode the limit, so a flood could lift it.
 
+**Only the share and the rarer gauges are in the validator.** The ramp, the cuts for loss and the cadence are [a patch](patches/ramp-and-loss.patch), and "kept" below means kept in it.
+With it, `a_sudden_overload_costs_no_two_leaders_in_a_row` failed, with two in a row, though none in the first 16 s of any seed. We do not know which part is to blame, or whether the changes to forwarding that came just before are. It had passed with only a ramp and the share. The known issue of a flood after an outage did not show with it.
+The patch's last change, a ramp that doubles, has not been run, and it has not been built on the routing around slow validators.
+
 All figures are forecasts on five continents, in ms unless they say otherwise. They ran on a crowded machine, which changes no forecast but left time for few seeds.
 
 ## The rules
@@ -18,8 +22,9 @@ The congestion window and the measure of the workers stay as the circuit breaker
 | 60 validators, twelve to a machine, at 12,000/s; a fifth is away for 12 s | p50 | p99 | slowest outcome | the last has caught up |
 |---|---|---|---|---|
 | before, on seeds 1 and 2 | 655; 777 | 2,502; 2,998 | 1,143; 2,071 | 2,896; 2,732 |
-| after, on seeds 1 to 4 | 613; 647; 624; 628 | **934; 1,852; 939; 949** | 590; 1,744; 681; 689 | 9,261 to 9,986 |
+| the share with the ramp, the cadence and the rule for dealing again, on seeds 1 to 4 | 613; 647; 624; 628 | **934; 1,852; 939; 949** | 590; 1,744; 681; 689 | 9,261 to 9,986 |
 
+Nothing stalls there, so the ramp is idle. The share was not run alone here; among 132 its first sketch took the p99 from 1,675 to 3,047 down to 907 to 957.
 The aim was 1,400, so seed 2, which loses a slot's time besides, misses it. Catching up is slower, but still ends before the fence does.
 
 ## Where it departs from [the sketch](patches/one-rate.patch)
