@@ -14,3 +14,13 @@
 **Seats.** A connection had at most 65,552 lines unanswered, which is about 130,000 a second. It now has a second of the chain's full blocks if that is more, so a chain with the default limit needs no more memory.
 
 The TypeScript client uses neither form.
+
+## Figures
+
+Four validators at 100,000 a second, once each, built without LTO, on a machine that was busy with other work. These are cores, summed over all processes.
+
+| thread | JSON | both forms |
+|---|---:|---:|
+| validators' `http` | 0.98 | 0.84 |
+| the generator's pacing | 0.53 | 0.22 |
+| its checking, which now also hashes shared pairs once | 0.65 | 0.38 |

@@ -6,3 +6,10 @@
 |---|---|
 | Shards by sender, on threads of their own | Not built. They would read balances while the core writes them, and the simulator would need their interleavings. Each shard would still look up every block's ids |
 | **Entries that keep their places** | Chosen. Couriers hold a place and a serial number, and an entry holds its sender's place. Places are given out in rising order, so passes read memory from front to back. An id is looked up when it comes, when a block shows it and when that is final |
+
+## Figures
+
+**No gain has been shown yet.** Four validators at 100,000 a second spent 1.63 cores on their core threads before, and 1.61 after. That was one run each, with the old ledger, built without LTO, on a machine that was busy with other work. Executing each block four times took most of both profiles, and the outbox's table about 6% of the later one.
+So we do not know how near the roofline an entry validator is, and 500,000 a second has not been tried. The leader's queue by sender is unchanged, though piles now pass it by.
+
+[`receivers-not-looked-up`](patches/receivers-not-looked-up.patch) saves one of admission's two look-ups of an account, where the receiver's balance cannot change the verdict. It also caps a connection's seats at 524,288, and tests that a leader passes late transfers on. It has been neither built nor run.

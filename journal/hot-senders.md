@@ -24,3 +24,10 @@
 | A fixed pile of 250, as before | No. It is twelve blocks of a fair share among 1,200, and less than a large shop has in flight among ten |
 
 **What it cannot do.** A flood from thousands of senders is no pile, and is an ordinary overload. A Byzantine forwarder marks nothing, and gets its own turns as before. Piles share by forwarder, and then by what each sender offers, so an honest payout beside a flood is sure only of its fair share.
+
+## Figures
+
+One run of `bench-hot-senders` for 14 s, on seed 5901, on a machine that was 96% busy with other work: **520 / 790 ms,** with full blocks, and no `busy` for anyone else. The flood offered 119,939 a second. It is provisional, and the parts were not measured one by one.
+A plain overload is as it was. In forecasts of ten validators, offered twice what blocks hold for 15 s, 6,121 / 23,660 became 6,051 / 23,620, and 5,801 / 24,066 became 5,851 / 24,026.
+
+**The early `busy` has not been shown to help a plain overload.** Four validators on that machine collapsed at 200,000 a second, and still spent 1.3 cores on checking what clients sent again. We did not count how many refusals went unchecked.
