@@ -71,6 +71,15 @@ impl CongestionWindow {
         }
     }
 
+    /// Takes the slot's time of the present epoch. The network carries as much in a second as it did.
+    pub(super) fn set_slot(&mut self, slot: Duration) {
+        let factor = slot.div_duration_f64(std::mem::replace(&mut self.slot, slot));
+        self.usual *= factor;
+        for limit in [&mut self.capacity, &mut self.brake, &mut self.slow_start] {
+            *limit = (*limit * factor).max(limit.min(LEAST_CAPACITY));
+        }
+    }
+
     pub(super) fn on_congestion(&mut self, now: Time, Congestion { offered, loss, is_harmful }: Congestion) {
         if !self.was_congested_within(now, self.slot * EPISODE_SLOTS) {
             // A leader who sends far more than we can take shows nothing that we did not know. Nor does a loss
