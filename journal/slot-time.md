@@ -33,3 +33,26 @@ Chains that began under protocol 1 or 2 have their slot as their beat, so nothin
 **A wrong guess.** Retention first kept exactly its length in time, so a longer slot kept fewer blocks than `retain_blocks` says. That breaks a promise, and the simulator said so in 11 of its first 60 seeds with changes. It is now never fewer.
 
 Two more of those seeds never ended an epoch: all newcomers had synced from a snapshot, and the leavers were switched off before anyone had the tree of history. Seed 3003001058 does the same with no change of slot, so in the new range leavers wait if another change follows.
+
+The congestion window outlives an epoch, and had kept the slot and the transfers a slot of the epoch in which its validator started. It now scales them. That was found by reading.
+
+## What short slots cost
+
+16 real validators on five continents at 48,000 a second for 10 s, on one seed. The machine was 99% busy with other work, and the build had no link-time optimization, so the times are provisional.
+
+| slot | p50 / p99 | cores | bytes, and datagrams, a transfer | distribution, checking, syncing, voting |
+|---|---|---|---|---|
+| 400 | 532 / 796 | 0.68 | 174, 0.128 | 96, 24, 15, 100 |
+| 200 | 415 / 605 | 0.75 | 182, 0.137 | 97, 17, 15, 100 |
+| 200, with a small last slice | 415 / 618 | 0.76 | 182, 0.137 | 97, 15, 14, 102 |
+
+Syncs were not counted, and slow disks were tried only in the simulator. Each vote has one, so they double. `slot-changes` passed once, with nothing unanswered and a p99 of 789 ms around its boundaries.
+
+## The targets were missed
+
+They were 350 / 560 at 200 ms and 475 / 760 at 400. The wires and the clock alone cost 354 / 572 and 454 / 741, so the first needs a round fewer, and not quicker stages.
+Among 16, distribution is on its wires already. Checking, and the wait for attestations and the sync, take about 35 ms. The log starts its writeback every 64 kB, and a sync took 2 ms. No tick lies on that path.
+
+**A small last slice did not pay.** [The patch](patches/small-last-slice.patch) sends the open slice 12 ms before the close, so that the last is quick to code, check and execute. In forecasts of three seeds it gained 2 to 3 ms of p50 and of p99.
+On real processes half of the validators had a block final 6 ms sooner, and the wait did not move. Among 1,200 it would add a doubled slice to each slot, where datagrams run out first.
+Not tried: to split the check of a block's last full slice, which is one job of about 1,450 signatures, among the workers.
