@@ -317,7 +317,7 @@ A page called *attacked* tells of an attempt to break a design, and is listed af
 - [1,200 real validators, on 0.2.0](twelve-hundred-on-0.2.0.md): without AVX-512, the leader's threads run out first, and then the processor
 - [Where the time goes](where-the-time-goes.md): the main job among 1,200, phase by phase, against its limit
 - [Uneven machines in a forecast](uneven-machines.md): the collapse of 0.3.0 among 1,200, and the model that shows it
-- [A slow validator should cost no more than a dead one](slow-validators.md): the causes, the remedies and a design; *not built yet*
+- [A slow validator should cost no more than a dead one](slow-validators.md): the causes, the remedies, and how one that trails is routed around
 
 ## Patches that were set aside
 

@@ -4,7 +4,7 @@
 
 **There are two faults.** Where a minority is slow and the rest have room, the sketch below carries all the load. The rented fleet, as the forecast has it, had no room at all, and no routing helps there.
 
-Times are p50 / p99 in ms. Nothing on this page is in the validator yet.
+Times are p50 / p99 in ms. [The last part](#what-was-built) has what is in the validator, and the rest is the sketch that led to it.
 
 ## Today, and with the sketch, on real processes
 
@@ -120,3 +120,52 @@ Piece 5 shortens that. A machine that cannot even execute the blocks will never 
 | flood a coming leader, or all that are slow | The liars lead more: 29% of the live windows if 35% resign, as when those are dead. |
 
 Among 40 at 300 a second, on seed 31, `withholding` and `last-moment` had the same p99 with the four remedies as without (1,525 and 1,457), and `mix` 1,364 for 1,380. No lie is yet aimed at trailing, and the table is reasoning only.
+
+## What was built
+
+Pieces 1 to 5 are in the validator, and [the manual](../docs/design/flow.md#a-validator-that-trails) has the rules. They differ from the design above where a measurement said so.
+
+- **A block that is merely notarized first is not late.** On one machine three of four validators always beat the fourth. So it is late only if our oldest job or our inbox has waited 260 ms, or most links are lossy, or it is still lacking a slot later with the blocks of a fifth of the stake or of six leaders.
+- **One late block silences the report for 16 slots.** At first only trailing did. The slow then asked for blocks of 6,000, were on time with those, and took 4 s to trail.
+- **One late block also excuses relaying.** Slow relays' late echoes made fast leaders throttle themselves to 1,000.
+- **Strikes go up and down by one.** A probation that doubles was rejected on paper: where each block is late at a random two fifths, all would end up trailing.
+- **Signatures are skipped by every validator,** trailing or not, once the slot is notarized. No other block can stand there, so the slices make that block or none. A vote for it still rests on the others' checks, [as before](unchecked-blocks.md).
+- **A leader gives way,** which the design lacked. See below.
+
+### Where the tail came from
+
+It was neither the slow homes nor the first seconds as such, but **one slow leader's window.** Blocks have a quarter to spare at this load, so what is lost in one second delays everybody for four.
+A leader that finds itself slow closes its remaining blocks at once. That skips no slot and waits for no timeout.
+
+| how it knows | result |
+|---|---|
+| its speed through a backlog of 200 ms | Almost never fired. A slow leader had lowered its own limit, so its blocks seemed full, or had not even read the forwards. |
+| that, or its own limit, at any moment | Mended `uneven-stolen`. On real processes sound leaders throttled themselves beside the slow, and gave way 17 times in 20 s, often with an empty first block. The p50 doubled, to 1,773. |
+| a block that has closed small on a backlog | Kept. It costs the slow leader's first block. |
+
+### Forecasts, change by change
+
+These are p99s in ms, of 14 s with `cost_factor = 1.5` and `roaming_clients`. A start that lasts 2 s weighs twice what it does in the benchmark's 30 s. "Before" ran for 20 s.
+
+| | `third-crowded`, seed 21 | seed 22 | `crowded`, 21 | `stolen`, 21 | `lossy`, 21 | `slow`, 21 |
+|---|---|---|---|---|---|---|
+| before | never; 14,061 a second | | 4,574 | 1,801 | 1,513 | 861 |
+| pieces 1 to 5, and racing clients | 10,638 | 2,461 | 4,060 | 1,742 | 941 | 864 |
+| and silence for 16 slots, and giving way at any moment | 8,226 | 1,718 | 2,680 | 917 | | |
+| and no relaying after one late block, and empty last blocks | 6,472 | 1,606 | 1,954 | | | |
+| **as built:** giving way only after a small block, the inbox's wait, and the cheaper transfers that came meanwhile | not run | **971**, and 1,534 on seed 23 | **2,143** | **1,020** | not run | not run |
+
+On seed 21 the first four windows all have slow leaders. With the same third dead its p99 is 2,681, and 2,584 without racing, for three windows' leaders die together.
+With 35% trailing, 33 to 38% of the forecast's blocks were final in one round on seeds 22 and 23, and 91 to 100% once transfers were cheaper. On real processes it was 7 to 29%. With 19% all were.
+Ten validators on three cores at 66,000 a second carried 11,156 for 11,198 before. At 19%, `rush`, `forestall`, `swamp` and the new `shirk` made no block late anywhere, before the inbox's wait counted.
+
+### What real processes showed
+
+The machine was shared, so these times are provisional, and in all but the last the generator ran late. Each is `uneven-third-crowded` for 20 s, on seed 23. All was answered.
+
+- **The slow took 4.5 to 7 s to trail.** Their workers had no backlog, for their core threads never got as far. With the inbox's wait as evidence they took 2.2 to 2.9 s.
+- **At 16 s they all stopped trailing,** and blocks fell to 5,000, for a p99 of 9,286. They were 32 slots behind, no longer voted, and so saw no late block. A validator that sits out now keeps its verdict.
+- **Sound leaders throttle themselves** beside the slow: 39 blocks in one run. Repair to the slow was a fifth of all relaying. That is open.
+- **As built it took 792 / 1,805,** with no violation. All seven trailed within 2.5 s. The first four seconds had a p99 of 1,900 to 2,300, behind a slow first leader, and each later one 950 to 1,130.
+
+**Still open:** the p99 of 1,400 where a slow leader meets the start, or leaders die in their turns; `bench-region` and `bench-ordinary-day`, which have not been run; anything among more than 40 validators; and a liar who floods a victim's inbox while it withholds its own window, which can make it trail for 2 s.
