@@ -70,12 +70,20 @@ async fn one_that_trails_is_not_healthy_and_hands_back_what_it_owes_until_it_kee
             )
     };
     let (cluster, is_starved) = with_one_that(is_of_a_block).await;
-    let transfer = cluster.transfer(0, 0, 1).await;
     is_starved.store(true, SeqCst);
-    let (owed, status) =
-        tokio::join!(cluster.submit(0, &transfer), cluster.wait_for(0, |status| status.trailing));
-    assert_eq!((owed.code(), status.healthy), (Code::CatchingUp, false));
-    let forged = Transfer { payment: Payment { amount: 2, ..transfer.payment }, ..transfer };
+    // It needs nothing for an empty block or one of its own, so it falls behind only once another leader takes the transfer.
+    let mut amount = 0;
+    let (transfer, owed) = loop {
+        amount += 1;
+        let transfer = cluster.transfer(0, 0, amount).await;
+        let reply = cluster.submit(0, &transfer).await;
+        if reply.0.status() != 200 || amount == 50 {
+            break (transfer, reply);
+        }
+    };
+    assert_eq!(owed.code(), Code::CatchingUp);
+    assert!(!cluster.wait_for(0, |status| status.trailing).await.healthy);
+    let forged = Transfer { payment: Payment { amount: amount + 1, ..transfer.payment }, ..transfer };
     assert_eq!(cluster.submit(0, &forged).await.code(), Code::CatchingUp, "no signature is checked");
     is_starved.store(false, SeqCst);
     cluster.wait_for(0, |status| status.healthy).await;
