@@ -21,8 +21,13 @@ pub(crate) const NOBODY: Address = Address([0; 32]);
 
 const CHUNK: usize = 1 << 12;
 
-/// A generation's list grows by so many at a time.
-const SEGMENT: usize = 1 << 10;
+/// A view is taken on the thread that votes, so it shares the chunks in groups of so many.
+const GROUP: usize = 1 << 8;
+
+/// For the same reason a generation's list has at most so many segments. They are no shorter, unless the list is.
+const SEGMENTS: usize = 1 << 10;
+
+type Chunk = Arc<[Row; CHUNK]>;
 
 #[derive(Debug, Default)]
 struct Words([AtomicU64; 4]);
@@ -80,14 +85,16 @@ struct Saved {
 #[derive(Debug)]
 struct List<T> {
     segments: Box<[OnceLock<Box<[T]>>]>,
-    most: usize,
+    /// A segment's length is two to this power.
+    bits: u32,
     len: AtomicU32,
 }
 
 impl<T: Default> List<T> {
     fn new(most: usize) -> Self {
-        let segments = (0..most.div_ceil(SEGMENT)).map(|_| OnceLock::new()).collect();
-        Self { segments, most, len: AtomicU32::new(0) }
+        let segment = most.div_ceil(SEGMENTS).max(SEGMENTS.min(most)).next_power_of_two();
+        let segments = (0..most.div_ceil(segment)).map(|_| OnceLock::new()).collect();
+        Self { segments, bits: segment.ilog2(), len: AtomicU32::new(0) }
     }
 
     fn len(&self) -> u32 {
@@ -96,20 +103,21 @@ impl<T: Default> List<T> {
 
     #[inline]
     fn get(&self, place: u32) -> &T {
-        let segment = self.segments[place as usize / SEGMENT].get().expect("it has been added");
-        &segment[place as usize % SEGMENT]
+        let segment = self.segments[(place >> self.bits) as usize].get().expect("it has been added");
+        &segment[(place % (1 << self.bits)) as usize]
     }
 
     /// Adds a blank, and gives its place.
     #[inline]
     fn push(&self) -> (u32, &T) {
-        let (place, blanks) = (self.len(), || (0..self.most.min(SEGMENT)).map(|_| T::default()).collect());
+        let (place, blanks) = (self.len(), || (0..1 << self.bits).map(|_| T::default()).collect());
         self.len.store(place + 1, Relaxed);
-        (place, &self.segments[place as usize / SEGMENT].get_or_init(blanks)[place as usize % SEGMENT])
+        self.segments[(place >> self.bits) as usize].get_or_init(blanks);
+        (place, self.get(place))
     }
 
     fn bytes(&self) -> usize {
-        size_of_val(&*self.segments) + (self.len() as usize).next_multiple_of(SEGMENT) * size_of::<T>()
+        size_of_val(&*self.segments) + (self.len() as usize).next_multiple_of(1 << self.bits) * size_of::<T>()
     }
 }
 
@@ -140,9 +148,9 @@ impl Drop for Generation {
     }
 }
 
-#[derive(Debug, Clone, Default)]
+#[derive(Debug, Default)]
 struct Chunks {
-    chunks: Vec<Arc<[Row; CHUNK]>>,
+    chunks: Vec<Chunk>,
     len: usize,
 }
 
@@ -166,6 +174,8 @@ impl Chunks {
 #[derive(Default)]
 pub(crate) struct Rows {
     chunks: Chunks,
+    /// The same chunks, as views hold them.
+    groups: Vec<Arc<Vec<Chunk>>>,
     /// The latest generation, and its serial. Behind a lock only so that taking a view needs no `&mut`.
     latest: Mutex<(Weak<Generation>, u32)>,
 }
@@ -203,7 +213,10 @@ impl Rows {
         let number = Number::try_from(self.len()).expect("memory runs out before the numbers do");
         if self.len().is_multiple_of(CHUNK) {
             let chunk = Arc::<[Row]>::from_iter((0..CHUNK).map(|_| Row::default()));
-            self.chunks.chunks.push(chunk.try_into().expect("it has so many rows"));
+            let chunk = Chunk::try_from(chunk).expect("it has so many rows");
+            self.groups.resize_with(self.len() / CHUNK / GROUP + 1, Arc::default);
+            Arc::make_mut(self.groups.last_mut().expect("there is one by now")).push(chunk.clone());
+            self.chunks.chunks.push(chunk);
         }
         self.chunks.len += 1;
         self.chunks.row(number).address.store(address);
@@ -227,7 +240,7 @@ impl Rows {
                 new
             }
         };
-        View { chunks: Arc::new(self.chunks.clone()), generation }
+        View { groups: self.groups.as_slice().into(), generation }
     }
 }
 
@@ -289,13 +302,19 @@ impl Writer<'_> {
 
 #[derive(Clone)]
 pub(crate) struct View {
-    chunks: Arc<Chunks>,
+    groups: Arc<[Arc<Vec<Chunk>>]>,
     generation: Arc<Generation>,
 }
 
 impl View {
     pub(crate) fn len(&self) -> usize {
-        self.chunks.len
+        self.generation.rows
+    }
+
+    #[inline]
+    fn row(&self, number: Number) -> &Row {
+        let chunk = number as usize / CHUNK;
+        &self.groups[chunk / GROUP][chunk % GROUP][number as usize % CHUNK]
     }
 
     pub(crate) fn upkeep_bytes(&self) -> usize {
@@ -306,8 +325,8 @@ impl View {
     pub(crate) fn read(&self, numbers: &[Number]) -> Vec<Listing> {
         let (own, mut written) = (self.generation.serial, Vec::new());
         let listings = ahead(numbers).enumerate().map(|(index, (&number, later))| {
-            later.iter().for_each(|&it| self.chunks.prefetch(it));
-            let row = self.chunks.row(number);
+            later.iter().for_each(|&it| prefetch(self.row(it)));
+            let row = self.row(number);
             let listing = Listing { address: row.address.load(), number, balance: row.balance.load(Acquire) };
             let link = unlink(row.link.load(Acquire));
             if link.0 >= own {
@@ -399,6 +418,19 @@ mod tests {
                 }
             }
         }
+    }
+
+    #[test]
+    fn a_view_holds_still_across_groups_and_segments_though_every_row_is_written() {
+        let (mut rows, count) = (Rows::default(), (CHUNK * GROUP + CHUNK + 1) as Number);
+        (0..count).for_each(|number| _ = rows.push(&NOBODY, number.into()));
+        let view = rows.view();
+        (0..2 * CHUNK).for_each(|_| _ = rows.push(&NOBODY, 0));
+        (0..count).for_each(|number| rows.writer().hand_over(number, &Address([1; 32]), 0));
+        let is_as_it_was = |it: &Listing| it.balance == u64::from(it.number) && it.address == NOBODY;
+        assert!(
+            view.len() == count as usize && view.read(&Vec::from_iter(0..count)).iter().all(is_as_it_was)
+        );
     }
 
     #[test]

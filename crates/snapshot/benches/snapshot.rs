@@ -1,6 +1,7 @@
-//! What a ledger and its snapshots cost at full size: `cargo bench -p tidewater-snapshot [-- ACCOUNTS [alike] [restore]]`.
+//! What a ledger and its snapshots cost at full size: `cargo bench -p tidewater-snapshot [-- ACCOUNTS [sorted | alike] [restore]]`.
 //!
-//! With `alike`, all addresses begin with the same 16 bytes. With `restore`, the last snapshot is made into a second ledger.
+//! With `sorted`, the genesis is in the order of its addresses, as `tidewater genesis` writes it. With `alike`, all addresses
+//! begin with the same 16 bytes. With `restore`, the last snapshot is made into a second ledger.
 
 use std::time::Instant;
 
@@ -40,12 +41,16 @@ fn timed<T>(what: &str, work: impl FnOnce() -> T) -> T {
 struct World {
     accounts: u64,
     shared_bytes: usize,
+    is_sorted: bool,
     rng: ChaCha8Rng,
 }
 
 impl World {
     fn address(&self, number: u64) -> Address {
         let mut address = Address(Hash::of(&[&number.to_le_bytes()]).0);
+        if self.is_sorted {
+            address.0[..8].copy_from_slice(&(u64::MAX / self.accounts * number).to_be_bytes());
+        }
         address.0[..self.shared_bytes].fill(0);
         address
     }
@@ -82,7 +87,7 @@ fn main() {
     let accounts = std::env::args().find_map(|arg| arg.parse().ok()).unwrap_or(10_000_000);
     let has = |word: &str| std::env::args().any(|arg| arg == word);
     let (shared_bytes, rng) = (if has("alike") { 16 } else { 0 }, ChaCha8Rng::seed_from_u64(1));
-    let mut world = World { accounts, shared_bytes, rng };
+    let mut world = World { accounts, shared_bytes, is_sorted: has("sorted"), rng };
     let genesis = Genesis {
         protocol: PROTOCOL,
         accounts: timed("draw and hash the balances", || Accounts::of(world.allocations()))

@@ -202,6 +202,20 @@ fn anchored_pages_end_where_the_format_says_and_restore_and_prove_as_others_do()
     }
 }
 
+#[test]
+fn an_image_after_a_few_payments_among_many_accounts_equals_a_fresh_one() {
+    for protocol in [2, 3] {
+        let mut world = World::on(of_protocol(protocol), 1);
+        world.image_after(10, 1000);
+        let mut earlier = world.image_after(70, 0);
+        for _ in 0..60 {
+            world.step(1);
+            earlier = Image::after(Some(&earlier), world.ledger.snapshot());
+            assert_eq!(earlier.manifest(), Image::new(world.ledger.snapshot()).manifest());
+        }
+    }
+}
+
 /// The hashing rests once for every sixteen pages.
 #[test]
 fn a_new_account_has_only_a_few_anchored_pages_hashed_again() {
