@@ -202,6 +202,8 @@ A page called *attacked* tells of an attempt to break a design, and is listed af
 ### The ledger and the disk
 
 - [The ledger: cache misses and pauses](ledger.md): executing on the thread that votes
+- [The flat ledger, without an undo](flat-ledger.md): rows, tables of one cache line, and why rival blocks keep tables of their own
+- [Snapshots that follow what changed](snapshots-that-follow-changes.md): no copy, no lock, anchored pages, and 200 million accounts
 - [Dust: bounding the accounts](dust.md): the least balance
 - [The log: a short sync before each vote](log.md): what a vote waits for
 - [The id index: sorted runs](id-index.md): finding any transfer by its id
