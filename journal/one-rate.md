@@ -25,7 +25,9 @@ The congestion window and the measure of the workers stay as the circuit breaker
 | the share with the ramp, the cadence and the rule for dealing again, on seeds 1 to 4 | 613; 647; 624; 628 | **934; 1,852; 939; 949** | 590; 1,744; 681; 689 | 9,261 to 9,986 |
 
 Nothing stalls there, so the ramp is idle. The share was not run alone here; among 132 its first sketch took the p99 from 1,675 to 3,047 down to 907 to 957.
-The aim was 1,400, so seed 2, which loses a slot's time besides, misses it. Catching up is slower, but still ends before the fence does.
+The aim was 1,400, so seed 2 misses it.
+
+**As it stands,** with the share beside half signatures and the routing around slow validators, seeds 1 and 2 have a p99 of 921 and 1,415. But the last has caught up only after 13,895, and on seed 2 not within the run's 18 s. We have not found what made that slower.
 
 ## Where it departs from [the sketch](patches/one-rate.patch)
 
