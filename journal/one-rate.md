@@ -15,7 +15,7 @@ All figures are forecasts on five continents, in ms unless they say otherwise. T
 |---|---|
 | The slow start, its halving in a stall, and the test for a stall that anyone opposes | **The ramp.** For 4.4 s after a stall or a restart, a block holds at most twice the largest of the last eleven, or the assured block. |
 | Urgency: sampling lives at leaders, forwarders and in final blocks; the urgent limit; its suspension, backoff and overflow | After a stall for lack of voters, forwarders get credit for one such block, and turn nobody away for as long. No limit is lifted. |
-| A budget for old blocks that followed the room left, and the state of congestion | **The share.** It is a twelfth of the budget beside full blocks, and less beside smaller ones, down to a quarter of that. |
+| A budget for old blocks that followed the room left, and the state of congestion | **The share.** It is a twelfth of the budget beside full blocks, and less beside smaller ones, down to a quarter of that in these runs. |
 
 The congestion window and the measure of the workers stay as the circuit breaker, and overrule all of these.
 
@@ -27,7 +27,7 @@ The congestion window and the measure of the workers stay as the circuit breaker
 Nothing stalls there, so the ramp is idle. The share was not run alone here; among 132 its first sketch took the p99 from 1,675 to 3,047 down to 907 to 957.
 The aim was 1,400, so seed 2 misses it.
 
-**As it stands,** with the share beside half signatures and the routing around slow validators, seeds 1 and 2 have a p99 of 921 and 1,415. But the last has caught up only after 13,895, and on seed 2 not within the run's 18 s. We have not found what made that slower.
+**As it stands,** with the share beside half signatures and the routing around slow validators, seeds 1 and 2 have a p99 of 921 and 1,415. But the last has caught up only after 13,895, and on seed 2 not within the run's 18 s. We have not found what made that slower. So the least share was then doubled, to half of that beside full blocks, which has not been measured.
 
 ## Where it departs from [the sketch](patches/one-rate.patch)
 
