@@ -113,6 +113,13 @@ fn numbers_resolve_only_in_the_numbering_that_the_run_names() {
     assert_eq!(in_full.numbering(), None);
 }
 
+/// It would pass for an empty slice of whole signatures, also under a protocol whose first release calls it malformed.
+#[test]
+fn the_bit_for_halves_is_refused_with_no_transfers() {
+    let parses = |count: u32| Packed::parse(&[&[0; 8][..], &count.to_le_bytes()].concat()).is_some();
+    assert_eq!([0, 1 << 31].map(parses), [true, false]);
+}
+
 #[test]
 fn a_count_or_an_integer_beyond_all_bounds_is_refused() {
     let parses = |count: u32, fields: &[&[u8]]| {
