@@ -117,7 +117,10 @@ impl Code {
                 "compare the request with /openapi.json"
             }
             Self::TooLarge => "send one transfer a request, or one a line to /v1/transfers/stream",
-            Self::BadSignature => "sign the payment with the sender's key, for the chain id in /v1/status",
+            Self::BadSignature => {
+                "sign the payment with the sender's key, for the chain id in /v1/status; but one from a receipt or a \
+                 block is paid already, and may have only half of its signature"
+            }
             Self::Expired => "it will never take effect; sign a new transfer with a later `expires`",
             Self::TooEarly => {
                 "set `expires` to at most the chain's `replay_window` above the height in /v1/status"

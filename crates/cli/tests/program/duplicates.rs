@@ -232,7 +232,11 @@ async fn half_a_signature_is_enough_to_tell_a_transfer_from_an_equal_payment() {
     assert!(
         matches!(client.submit(&equal).await, Err(Error::Duplicate(it)) if it.transfer == receipt.transfer)
     );
-    assert!(matches!(client.submit(&receipt.transfer).await, Err(Error::Invalid(_))));
+    let refusal = client.submit(&receipt.transfer).await.unwrap_err();
+    assert!(
+        matches!(refusal, Error::Invalid(_)) && refusal.to_string().contains("paid already"),
+        "{refusal}"
+    );
     for (transfer, name, status) in [(sent, "own.json", 0), (equal, "equal.json", 3)] {
         folder.write("saved.json", serde_json::json!(transfer));
         let run = folder.run(&format!("submit saved.json --receipt {name} --api {}", exchange.api));
