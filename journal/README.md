@@ -259,6 +259,7 @@ A page called *attacked* tells of an attempt to break a design, and is listed af
 - [Trying to get an old answer](read-barrier-attacked.md): random faults against the barrier, misleading files for `verify`, and blocks that `restore` lost
 - [The follower, attacked](follower-attacked.md): statements that skip or stand still, and a flood that starves the checkers
 - [The till, the program and the API, attacked](merchants-attacked.md): second attempts, an index that forgot its start, and a height that grew old
+- [Half signatures, attacked](half-aggregation-attacked.md): a fourth implementation, odd signatures, and an upgrade under load
 - [The one door in TypeScript](typescript-door.md): three verifiers, and the end of the vote among nodes
 
 ### Operators
@@ -690,3 +691,5 @@ The first 47 are numbered by their harm, worst first. Those that are still open 
 - [538. With a trusted hash that is set too soon, a sleeper can lack both words](bugs/bug-538-too-few-for-either-word.md)
 - [539. A few leaked keys can complete the honest votes for a skipped block](bugs/bug-539-leaked-keys-complete-old-votes.md)
 - [555. A follower's failed core passed for a hung disk](bugs/bug-555-a-failed-core-passed-for-a-hung-disk.md)
+- [650. An empty slice of halves was valid under the older protocols](bugs/bug-650-an-empty-slice-of-halves.md)
+- [651. Whoever sent a receipt's transfer again was told to sign it](bugs/bug-651-advice-to-sign-a-paid-transfer.md)
