@@ -693,3 +693,4 @@ The first 47 are numbered by their harm, worst first. Those that are still open 
 - [555. A follower's failed core passed for a hung disk](bugs/bug-555-a-failed-core-passed-for-a-hung-disk.md)
 - [650. An empty slice of halves was valid under the older protocols](bugs/bug-650-an-empty-slice-of-halves.md)
 - [651. Whoever sent a receipt's transfer again was told to sign it](bugs/bug-651-advice-to-sign-a-paid-transfer.md)
+- [652. The judge of promises took a register's page for a half](bugs/bug-652-a-page-taken-for-a-half.md)

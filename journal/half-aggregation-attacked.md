@@ -25,5 +25,5 @@ Four validators and a follower of 0.3.0 were upgraded in turn and moved to proto
 ## The tests that it changed
 
 The simulator's oracle of money, the checker's rule for receipts, and the Python and TypeScript tests now compare the payment and `R`, which is the rule that is left.
-The side client of `promises/` no longer sent any paid transfer again that a block held as a half. It now sends its own.
+The side client of `promises/` no longer sent any paid transfer again that a block held as a half. It now sends its own. Its judge [blamed honest validators](bugs/bug-652-a-page-taken-for-a-half.md) for one block in some hundreds.
 Liars keep whole signatures but in half of the slices with a bad transfer, so none equivocates with halves.

@@ -19,7 +19,7 @@ from typing import Any
 
 from cryptography.hazmat.primitives.asymmetric.ed25519 import Ed25519PrivateKey
 
-from formats import address, climb, from_json
+from formats import address, climb, from_json, transfer_leaf
 from reads import Reads
 from side import BROKEN_OFF, DEAD, now
 
@@ -169,7 +169,7 @@ class Merchants(Reads):
     def digest_notice(self, notice: dict[str, Any]) -> dict[str, Any]:
         receipt = notice.pop("receipt")
         transfer, header = from_json(receipt["transfer"]), receipt["block"]["header"]
-        is_proven = climb(transfer, receipt["index"], receipt["path"]) == header["root"] and self.genesis.transfer_id(transfer) == notice["id"]
+        is_proven = climb(transfer, receipt["index"], receipt["path"], transfer_leaf) == header["root"] and self.genesis.transfer_id(transfer) == notice["id"]
         return notice | {"block": self.genesis.block_hash(header) if is_proven else None}
 
     def serve_webhook(self, key: bytes) -> None:
