@@ -694,3 +694,4 @@ The first 47 are numbered by their harm, worst first. Those that are still open 
 - [650. An empty slice of halves was valid under the older protocols](bugs/bug-650-an-empty-slice-of-halves.md)
 - [651. Whoever sent a receipt's transfer again was told to sign it](bugs/bug-651-advice-to-sign-a-paid-transfer.md)
 - [652. The judge of promises took a register's page for a half](bugs/bug-652-a-page-taken-for-a-half.md)
+- [710. Where all were short of something, nobody asked for smaller blocks](bugs/bug-710-the-late-were-not-heard.md)

@@ -126,7 +126,7 @@ Among 40 at 300 a second, on seed 31, `withholding` and `last-moment` had the sa
 Pieces 1 to 5 are in the validator, and [the manual](../docs/design/flow.md#a-validator-that-trails) has the rules. They differ from the design above where a measurement said so.
 
 - **A block that is merely notarized first is not late.** On one machine three of four validators always beat the fourth. So it is late only if our oldest job or our inbox has waited 260 ms, or most links are lossy, or it is still lacking a slot later with the blocks of a fifth of the stake or of six leaders.
-- **One late block silences the report for 16 slots.** At first only trailing did. The slow then asked for blocks of 6,000, were on time with those, and took 4 s to trail.
+- **One late block discounts the report for 16 slots.** At first only trailing did. The slow then asked for blocks of 6,000, were on time with those, and took 4 s to trail. To silence it outright was [a bug](bugs/bug-710-the-late-were-not-heard.md).
 - **One late block also excuses relaying.** Slow relays' late echoes made fast leaders throttle themselves to 1,000.
 - **Strikes go up and down by one.** A probation that doubles was rejected on paper: where each block is late at a random two fifths, all would end up trailing.
 - **Signatures are skipped by every validator,** trailing or not, once the slot is notarized. No other block can stand there, so the slices make that block or none. A vote for it still rests on the others' checks, [as before](unchecked-blocks.md).

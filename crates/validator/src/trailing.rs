@@ -54,17 +54,19 @@ impl Trailing {
         let tip = cx.tip_slot;
         let lacks = |block: BlockId| block.slot > tip && !view.blocks.held().is_executed(block);
         let overdue = previous.filter(|&(it, at)| lacks(it) && cx.now >= at + cx.timing.patience);
-        let strikes =
-            if lacks(block) && (has_waited(cx, cx.timing.patience) || self.is_line_lossy(view.committee())) {
-                self.strikes + 1
-            } else if let Some((late, _)) = overdue {
-                self.strikes + u8::from(self.is_late_with_many(cx, view.committee(), late.slot))
-            } else if lacks(block) && has_waited(cx, cx.timing.behind) {
-                self.strikes
-            } else {
-                self.late_leaders = ValidatorSet::default();
-                self.strikes.saturating_sub(1)
-            };
+        // Smaller blocks end a congestion, and we must be heard asking for them: the line may be everybody's.
+        let is_calm = !cx.is_line_congested;
+        let is_lossy = is_calm && self.is_line_lossy(view.committee());
+        let strikes = if lacks(block) && (has_waited(cx, cx.timing.patience) || is_lossy) {
+            self.strikes + 1
+        } else if let Some((late, _)) = overdue.filter(|_| is_calm) {
+            self.strikes + u8::from(self.is_late_with_many(cx, view.committee(), late.slot))
+        } else if lacks(block) && has_waited(cx, cx.timing.behind) {
+            self.strikes
+        } else {
+            self.late_leaders = ValidatorSet::default();
+            self.strikes.saturating_sub(1)
+        };
         self.judge(cx, strikes);
     }
 

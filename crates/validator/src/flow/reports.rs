@@ -3,9 +3,10 @@
 use std::cmp::Reverse;
 use std::collections::BTreeMap;
 
-use tidewater_chain::{Committee, Stake, ValidatorId, ValidatorSet};
+use tidewater_chain::{Committee, Stake, ValidatorId, ValidatorSet, quorum};
 
 use crate::context::{Context, Lateness};
+use crate::peers::Presence;
 use crate::policy::flow::FOLLOWED_PERCENT;
 use crate::view::View;
 use crate::{Message, Recipients, Report, Time};
@@ -27,7 +28,7 @@ impl Reports {
 
     /// Whether our `capacity` has moved too far to wait for the next slot's report.
     pub(super) fn is_news(&self, cx: &Context, capacity: u32) -> bool {
-        self.latest.get(&cx.me).filter(|_| cx.lateness == Lateness::OnTime).is_some_and(|&(last, at)| {
+        self.latest.get(&cx.me).is_some_and(|&(last, at)| {
             capacity.abs_diff(last.capacity) > capacity.min(last.capacity) / 4
                 && cx.now >= at + cx.timing.behind
         })
@@ -35,8 +36,6 @@ impl Reports {
 
     /// Tells the coming leaders, unless all is well and was so the last time.
     pub(super) fn send(&mut self, cx: &mut Context, view: View, report: Report) {
-        // Blocks that do not wait for us need not fit us.
-        let report = if cx.lateness == Lateness::OnTime { report } else { Report::WELL };
         let is_well = |it: &Report| it.capacity as usize >= cx.block_limit() && it.lost_percent == 0;
         let is_news = !(is_well(&report) && self.latest.get(&cx.me).is_none_or(|(last, _)| is_well(last)));
         self.note(cx.now, cx.me, report);
@@ -49,10 +48,10 @@ impl Reports {
         }
     }
 
-    pub(super) fn tally(&mut self, cx: &Context, committee: &Committee) {
+    pub(super) fn tally(&mut self, cx: &Context, committee: &Committee, presence: &Presence) {
         self.latest.retain(|_, (_, at)| cx.now < *at + cx.timing.report_life);
-        let capacity = self.percentile(committee, |report| report.capacity);
-        let loss = self.percentile(committee, |report| Reverse(report.lost_percent));
+        let capacity = self.percentile(cx, committee, presence, |report| report.capacity);
+        let loss = self.percentile(cx, committee, presence, |report| Reverse(report.lost_percent));
         self.followed =
             capacity.zip(loss).map(|(capacity, Reverse(lost_percent))| Report { capacity, lost_percent });
     }
@@ -63,14 +62,27 @@ impl Reports {
     }
 
     /// The least `measure` that the followed share of the stake reports or undercuts, if so much has reported.
-    fn percentile<T: Ord + Copy>(&self, committee: &Committee, measure: impl Fn(&Report) -> T) -> Option<T> {
-        let mut reports: Vec<_> =
-            self.latest.iter().map(|(&id, (it, _))| (measure(it), committee.stake(id))).collect();
+    ///
+    /// Blocks need not fit those who are late, unless too few would be left for a certificate. Where most are short of
+    /// something, each block is late at others, so soon all of them count as late.
+    fn percentile<T: Ord + Copy>(
+        &self,
+        cx: &Context,
+        committee: &Committee,
+        presence: &Presence,
+        measure: impl Fn(&Report) -> T,
+    ) -> Option<T> {
+        let is_late =
+            |id| if id == cx.me { cx.lateness != Lateness::OnTime } else { presence.trails(cx.now, id) };
+        let mut reports: Vec<_> = self.latest.iter().map(|(&id, (it, _))| (measure(it), id)).collect();
         reports.sort_unstable();
-        let mut sum: Stake = 0;
-        let is_enough = |&(_, stake): &(T, Stake)| {
-            sum += stake;
-            committee.reaches(sum, FOLLOWED_PERCENT)
+        let (mut all, mut on_time): (Stake, Stake) = (0, 0);
+        let is_enough = |&(_, id): &(T, ValidatorId)| {
+            all += committee.stake(id);
+            on_time += if is_late(id) { 0 } else { committee.stake(id) };
+            let others_certify =
+                committee.reaches(presence.heard_stake().saturating_sub(all), quorum::CERTIFICATE);
+            committee.reaches(if others_certify { on_time } else { all }, FOLLOWED_PERCENT)
         };
         reports.into_iter().find(is_enough).map(|(value, _)| value)
     }

@@ -98,6 +98,20 @@ fn loss_explains_a_late_block_only_if_most_of_the_links_have_it() {
 }
 
 #[test]
+fn a_congested_line_makes_no_block_count_as_late() {
+    let mut bench = Bench::new(&[1; 20]);
+    bench.cx.is_line_congested = true;
+    for slot in others_slots(&bench).take(50) {
+        bench.trailing.on_links(&Vec::from_iter((1..20).map(|peer| Delivery {
+            peer,
+            arrived: 30,
+            lost: 10,
+        })));
+        assert_eq!(miss(&mut bench, slot), Lateness::OnTime);
+    }
+}
+
+#[test]
 fn our_reports_count_again_once_a_slot_waits_for_our_workers_and_a_stall_ends_all_trailing() {
     let mut bench = swamped(&[1; 20]);
     let mut slots = others_slots(&bench);
