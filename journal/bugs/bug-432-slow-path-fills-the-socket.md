@@ -23,6 +23,6 @@ With the same queue at the router, 180,000 or more were paid, and nothing was sk
 | before | 72,000; 35,472 | 2; 8 | 4,501 |
 | after | 78,000; 87,000 | 0; 0 | 0 |
 
-**What is left.** The cause is known only after a second and a route's patience. If the buffer fills sooner, the others have only the room that the slow path frees. A validator whose whole line is so thin that half the buffer takes longer than that patience finds all its peers late, and drops votes as readily as pieces. That was not run.
+**What is left.** The cause is known only after a second and a route's patience. If the buffer fills sooner, the others have only the room that the slow path frees. A validator whose whole line is so thin that half the buffer takes longer than that patience found all its peers late, and [dropped votes as readily as pieces](bug-641-a-thin-line-dropped-votes.md).
 
 **The test.** `a_slow_path_to_one_peer_leaves_room_…` expected the failure at the bare socket, which knows no peers' answers. It now runs three whole networks. Without the fix, 3 of 200 votes arrived.

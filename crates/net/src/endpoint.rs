@@ -206,6 +206,12 @@ impl Endpoint {
         self.each_link().for_each(|(_, mut link)| link.sound(&mut step));
     }
 
+    /// Whether most of the peers that have a session are late. It is then our own line that is slow.
+    pub(crate) fn are_most_late(&self, now: Duration) -> bool {
+        let linked = self.each_link().filter(|(_, link)| link.version().is_some());
+        linked.map(|(_, link)| if link.route.is_late(now) { 1 } else { -1 }).sum::<i32>() > 0
+    }
+
     /// Whether `peer` answers probes late, or not at all.
     pub(crate) fn is_late(&self, now: Duration, peer: u16) -> bool {
         self.link(peer).is_ok_and(|link| link.route.is_late(now))
