@@ -74,9 +74,7 @@ impl Lifecycle {
         self.is_member = committee.contains(cx.me);
         if let Some(last_receipt) = self.stopped_before_the_end(cx) {
             self.life = Life::Joined { first_slot, last_receipt: Some(last_receipt) };
-            (self.complete_from, self.hearsay) = (first_slot, None);
-            cx.effects.count(Counter::Fenced, 1);
-            cx.effects.note(Note::Fenced(first_slot));
+            (self.complete_from, self.hearsay, self.is_yet_to_begin) = (first_slot, None, true);
         }
         let (fence, is_anchored) = match &self.life {
             Life::Rejoining(rejoin) => (rejoin.log_fence(), rejoin.has_confirmed_log()),
@@ -88,7 +86,10 @@ impl Lifecycle {
             *voting_from = fence.max(first_slot);
             self.complete_from = *voting_from;
             cx.effects.write(Record::Fence(self.complete_from));
-            return Some(Joined::FromLog(self.complete_from));
+            return match self.is_yet_to_begin {
+                true => self.begin_if_caught_up(cx),
+                false => Some(Joined::FromLog(self.complete_from)),
+            };
         }
         let (nonce, log) = (cx.rng.random(), Recovered { fence, is_anchored, ..log.clone() });
         self.life = Life::Rejoining(Box::new(Rejoin::new(cx, committee, first_slot, nonce, &log)));
@@ -99,5 +100,15 @@ impl Lifecycle {
             cx.effects.note(Note::Serving(false));
         }
         None
+    }
+
+    /// The end of an epoch proves itself, so it may come long before the blocks.
+    pub(super) fn begin_if_caught_up(&mut self, cx: &mut Context) -> Option<Joined> {
+        let may_begin = matches!(self.life, Life::Joined { .. }) && self.phase != Phase::CatchingUp;
+        (may_begin && std::mem::take(&mut self.is_yet_to_begin)).then(|| {
+            cx.effects.count(Counter::Fenced, 1);
+            cx.effects.note(Note::Fenced(self.complete_from));
+            Joined::FromLog(self.complete_from)
+        })
     }
 }
