@@ -173,6 +173,11 @@ impl World<'_> {
         out.into_iter().try_for_each(|output| self.obey_archivist(index, output))?;
         if let Some(peaks) = peaks {
             self.oracle.paths.reach("history: filled in from the catalogues");
+            // The store has the tree in a file by now.
+            self.hosts[index]
+                .disk
+                .append(tidewater_chain::Record::History(peaks.clone()))
+                .expect("any peaks fit");
             self.deliver(index, Input::Event(Box::new(Event::History(peaks))))?;
         }
         if is_released { self.release(index) } else { Ok(()) }

@@ -2,7 +2,7 @@
 
 use tidewater_chain::{Hash, Header, Height, HistoryPeaks};
 
-/// Unlike the store's, it is lost at a restart.
+/// Unlike the store's, one that is under way is lost at a restart.
 pub(super) struct HistoryWalk {
     /// The hashes of the blocks from where it began, down to that at `lowest`.
     hashes: Vec<Hash>,

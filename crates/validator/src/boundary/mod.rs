@@ -357,7 +357,7 @@ impl Boundary {
             && !view.blocks.executor.history.is_known();
         self.peaks.take_if(|it| !is_wanted || it.is_stale(view));
         if is_wanted {
-            self.peaks.get_or_insert_with(|| PeaksQuery::new(view)).tick(cx, view);
+            self.peaks.get_or_insert_with(|| PeaksQuery::new(cx, view)).tick(cx, view);
         }
     }
 

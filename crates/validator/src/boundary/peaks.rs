@@ -1,10 +1,13 @@
 //! Gets the peaks of history from the committee, for a validator that has not seen every header.
 //!
-//! It takes those that 20% of the stake gives alike, which includes an honest validator.
+//! It takes those that 20% of the stake gives alike, which includes an honest validator. After a turnover all the members may
+//! have begun from one snapshot. So at a boundary it also takes them from as much of the ending committee as attests to a snapshot.
 
 use std::collections::BTreeMap;
+use std::sync::Arc;
 
-use tidewater_chain::{Hash, Height, HistoryPeaks, Slot, ValidatorId, quorum};
+use rand::seq::IteratorRandom;
+use tidewater_chain::{Committee, Hash, Height, HistoryPeaks, Slot, ValidatorId, quorum};
 
 use super::EpochMessage;
 use crate::blocks::HISTORY_REACH;
@@ -19,16 +22,21 @@ pub(super) struct PeaksQuery {
     height: Height,
     /// That of the epoch whose members are asked.
     first_slot: Slot,
+    /// The committee before, if the query began at its last block, and before it had retired.
+    former: Option<Arc<Committee>>,
     /// The hash of each one's answer.
     answers: BTreeMap<ValidatorId, Hash>,
     next_ask: Time,
 }
 
 impl PeaksQuery {
-    pub(super) fn new(view: View) -> Self {
+    pub(super) fn new(cx: &Context, view: View) -> Self {
+        let (tip, first_slot) = (view.ledger().tip(), view.votor().first_slot());
+        let is_at_boundary = tip.slot < first_slot && cx.chain.is_boundary(tip) && !cx.is_retired(tip.slot);
         Self {
-            height: view.ledger().tip().height,
-            first_slot: view.votor().first_slot(),
+            height: tip.height,
+            first_slot,
+            former: is_at_boundary.then(|| cx.chain.committee(tip.slot).clone()),
             answers: BTreeMap::new(),
             next_ask: Time::ZERO,
         }
@@ -44,20 +52,27 @@ impl PeaksQuery {
         if cx.now >= self.next_ask {
             self.next_ask = cx.now + cx.timing.retry;
             let unheard = view.peers.trusted().only(|it| !self.answers.contains_key(&it));
-            let to = Recipients::Many(unheard.draw(&mut cx.rng, ASKED_AT_ONCE).into());
+            let mut asked = unheard.draw(&mut cx.rng, ASKED_AT_ONCE);
+            if let Some(former) = &self.former {
+                let is_due = |it: &_| *it != cx.me && !self.answers.contains_key(it) && !asked.contains(it);
+                asked.extend(former.ids().filter(is_due).choose_multiple(&mut cx.rng, ASKED_AT_ONCE));
+            }
+            let to = Recipients::Many(asked.into());
             cx.effects.send_all(to, vec![Message::Epoch(EpochMessage::WantPeaks(self.height))]);
         }
     }
 
     /// Says whether enough of the stake has now given these `peaks`.
     pub(super) fn on_answer(&mut self, view: View, from: ValidatorId, peaks: &HistoryPeaks) -> bool {
-        let committee = view.committee();
-        if self.is_stale(view) || peaks.blocks() != self.height || !committee.contains(from) {
+        let former = self.former.iter().map(|it| (&**it, quorum::CERTIFICATE));
+        let mut quorums = former.chain([(&**view.committee(), quorum::SOME_HONEST)]);
+        let has_a_say = quorums.clone().any(|it| it.0.contains(from));
+        if self.is_stale(view) || peaks.blocks() != self.height || !has_a_say {
             return false;
         }
         let digest = Hash::of(&[&borsh::to_vec(peaks).expect("writing to memory cannot fail")]);
         self.answers.insert(from, digest);
         let alike = self.answers.iter().filter(|(_, it)| **it == digest);
-        committee.reaches(alike.map(|(&id, _)| committee.stake(id)).sum(), quorum::SOME_HONEST)
+        quorums.any(|(of, percent)| of.reaches(alike.clone().map(|(&id, _)| of.stake(id)).sum(), percent))
     }
 }

@@ -48,3 +48,18 @@ fn seeds_that_showed_those_two_issues_under_another_timing_pass() {
 fn blocks_that_leave_with_a_committee_between_two_turnovers_may_be_unavailable() {
     assert_passes(3_530_301);
 }
+
+#[test]
+fn one_that_learns_of_an_epochs_end_long_before_its_blocks_catches_up_before_it_votes() {
+    assert_passes(3_008_000_020);
+}
+
+#[test]
+fn a_change_follows_a_turnover_whose_leavers_stop_at_once() {
+    assert_passes(3_003_001_058);
+}
+
+#[test]
+fn history_that_was_filled_in_from_the_leavers_outlasts_a_restart() {
+    assert_passes(3_003_001_023);
+}

@@ -4,7 +4,7 @@ use std::ops::Range;
 
 use tidewater_archive::{Answer, Question};
 use tidewater_chain::Height;
-use tidewater_validator::Message;
+use tidewater_validator::{EpochMessage, Message};
 
 use crate::archiver::Errand;
 use crate::cluster::Cluster;
@@ -97,4 +97,35 @@ fn a_run_does_not_end_before_a_wholly_new_last_committee_has_begun() {
     let mut world = World::new(&plan, &cluster, false);
     assert_eq!(world.run_until(Micros::MAX), Ok(()));
     assert!(!world.awaits_an_epoch(), "it ends at {} ms", world.now / MS);
+}
+
+/// Under protocol 3, whether the second committee can announce a change, once the founders are off and have handed over no share.
+fn keeps_its_history(loses_peaks: bool) -> bool {
+    let plan = Plan { protocol: 3, upgrades_to: 3, ..plan() };
+    let cluster = Cluster::new(&plan);
+    let mut world = World::new(&plan, &cluster, false);
+    run_for(&mut world, 2 * SECOND);
+    world.network.weather.censored = Some(match loses_peaks {
+        true => |_, it| matches!(it, Message::Archive(_) | Message::Epoch(EpochMessage::Peaks(_))),
+        false => |_, it| matches!(it, Message::Archive(_)),
+    });
+    while !world.operators.passed.contains(&(1, Moment::Begun)) {
+        run_for(&mut world, 1);
+    }
+    world.network.weather.censored = None;
+    run_for(&mut world, 4 * SECOND);
+    world.hosts[SECOND_COMMITTEE]
+        .iter()
+        .all(|it| !it.process.as_ref().unwrap().machine.validator().lacks_history())
+}
+
+#[test]
+fn a_committee_that_all_begins_from_a_snapshot_gets_the_peaks_of_history_from_the_leavers() {
+    assert!(keeps_its_history(false));
+}
+
+#[test]
+#[should_panic(expected = "no change can be announced")]
+fn leavers_that_stop_before_they_have_given_the_peaks_hold_up_no_change() {
+    assert!(keeps_its_history(true), "no change can be announced");
 }
