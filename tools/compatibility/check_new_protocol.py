@@ -28,7 +28,7 @@ from check_upgrade import (
     pay_until,
     upgrade,
 )
-from folders import essence
+from folders import check_receipt, essence
 from sandbox import Sandbox, eventually, fetch, isolated, sandbox, wait_for_height
 
 PROTOCOL = 3
@@ -100,7 +100,7 @@ def check_payments(box: Sandbox, statuses: dict[int, int], wages: list[str]) -> 
     for amount, status in statuses.items():
         assert counts[amount] in {0: [1], 1: [0], 3: [0, 1]}[status], f"paying {amount} gave {status}, and it was paid {counts[amount]} times"
         if status == 0:
-            box.run(f"{NEW} verify receipt-{amount}.json")
+            check_receipt(box, f"receipt-{amount}.json")
     payee = box.run(f"{NEW} address payee.key").strip()
     for node in NODES:
         balance = int(fetch(node, f"/v1/accounts/{payee}")["balance"])

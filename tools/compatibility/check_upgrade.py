@@ -18,7 +18,7 @@ from urllib.error import HTTPError
 
 from anchor_steps import check_anchor_steps
 from check_fixtures import PROGRAM
-from folders import essence
+from folders import check_receipt, essence
 from sandbox import (
     Sandbox,
     eventually,
@@ -172,7 +172,7 @@ def check_payments(box: Sandbox, statuses: dict[int, int], boundary: float) -> N
         heights = [height for height, transfers in blocks.items() for it in transfers if int(it["payment"]["amount"]) == amount]
         assert len(heights) in {0: [1], 1: [0], 3: [0, 1]}[status], f"paying {amount} gave {status}, and it is at the heights {heights}"
         if status == 0:
-            box.run(f"{NEW} verify receipt-{amount}.json")
+            check_receipt(box, f"receipt-{amount}.json")
             block = json.loads((box.folder / f"receipt-{amount}.json").read_text())["block"]
             is_old = heights[0] + len(block["descendants"]) <= boundary
             assert (box.attempt(f"{OLD} verify receipt-{amount}.json").returncode == 0) == is_old, f"the old `verify` misjudges {heights}"

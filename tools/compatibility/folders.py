@@ -11,6 +11,8 @@ from typing import Any
 import unfinished
 from sandbox import Sandbox, eventually, fetch, get, wait_for_height, wait_until_healthy
 
+SLOTS_PER_EPOCH = 10**10
+UNTIED = 5  # the status of `verify`
 VALIDATORS = range(4)
 FROM_SNAPSHOT, FOLLOWER, LATE_FOLLOWER, LEAVER = 3, 4, 5, 6
 NODES = range(6)
@@ -119,12 +121,21 @@ def write(box: Sandbox) -> None:
         box.stop(str(node), signal.SIGKILL if node % 2 else signal.SIGTERM)
 
 
+def check_receipt(box: Sandbox, name: str) -> None:
+    """The last change has retired the committees before it. Their receipts pass only once they are renewed, and the others at once."""
+    block = json.loads((box.folder / name).read_text())["block"]
+    certified = (block["descendants"] or [block["header"]])[-1]
+    if certified["slot"] // SLOTS_PER_EPOCH < fetch(0, "/v1/status")["epoch"] and "history" not in block["finality"]:
+        assert box.attempt(f"tidewater verify {name}").returncode == UNTIED, f"{name} is not untied, though its committee has retired"
+        box.run(f"tidewater renew {name} --out {name}.renewed")
+        name += ".renewed"
+    box.run(f"tidewater verify {name}")
+
+
 def check(box: Sandbox, release: str) -> None:
     old = json.loads((box.folder / "answers.json").read_text())
     receipts = sorted(box.folder.glob("receipts/*.json"))
     assert len(receipts) == 36, "the fixture lacks receipts"
-    for receipt in receipts:
-        box.run(f"tidewater verify receipts/{receipt.name}")
 
     def require_height(node: int) -> None:
         wait_for_height(node, old["height"])
@@ -154,6 +165,8 @@ def check(box: Sandbox, release: str) -> None:
     wait_until_healthy(*NODES)
     assert first_whole(FROM_SNAPSHOT) > old["archived"], "no old block would be read from the archive"
     list(ThreadPoolExecutor(len(NODES)).map(require_history, NODES))
+    for receipt in receipts:
+        check_receipt(box, f"receipts/{receipt.name}")
     for address, balance in old["balances"].items():
         for node in NODES:
             assert fetch(node, f"/v1/accounts/{address}")["balance"] == balance, f"node {node} has another balance of {address}"
