@@ -68,6 +68,7 @@ A page called *attacked* tells of an attempt to break a design, and is listed af
 - [Readers across epochs](readers-across-epochs.md): when clients fetch changes, what they remember, and what retired keys can do
 - [Readers and retired keys](readers-and-retired-keys.md): ties in the place of a vote, a grace before the boundary, and renewal
 - [Retiring every committee](retiring-every-committee.md): why any change does, and what no reader can do
+- [The retirement of every committee, attacked](retirement-attacked.md): a shop that checks offline, a thin line, and sleepers
 - [The readers, attacked](readers-attacked.md): four faults in the grace, and what held
 - [Fees and issuing](fees-and-issuing.md): where the rules live, when the most fee is fixed, and how to type 12.50
 
@@ -688,6 +689,10 @@ The first 47 are numbered by their harm, worst first. Those that are still open 
 - [535. A newcomer ignored the trusted hash of its own epoch](bugs/bug-535-a-newcomers-trusted-hash.md)
 - [536. A forged snapshot with an early slot slipped past the door](bugs/bug-536-a-snapshot-with-an-early-slot.md)
 - [537. A forged change at one source silenced the honest ones](bugs/bug-537-a-rival-change-silences-the-sources.md)
+- [640. Offline checks refused fresh receipts while any change was announced](bugs/bug-640-offline-checks-refused-fresh-receipts.md)
+- [641. On a thin line, the guard against a slow path dropped votes](bugs/bug-641-a-thin-line-dropped-votes.md)
+- [642. A validator joined at a boundary before it had caught up](bugs/bug-642-joined-before-it-had-caught-up.md)
+- [643. After a hasty turnover nobody had the peaks of history](bugs/bug-643-a-turnover-lost-the-peaks.md): partly open
 - [538. With a trusted hash that is set too soon, a sleeper can lack both words](bugs/bug-538-too-few-for-either-word.md)
 - [539. A few leaked keys can complete the honest votes for a skipped block](bugs/bug-539-leaked-keys-complete-old-votes.md)
 - [555. A follower's failed core passed for a hung disk](bugs/bug-555-a-failed-core-passed-for-a-hung-disk.md)

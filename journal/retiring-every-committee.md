@@ -27,7 +27,7 @@ A validator asks only whether a committee has retired, for snapshots too.
 |---|---|
 | a saved receipt | One renewal, which lasts for good where a root covers its block. That is every block before the announcement, under protocol 3. |
 | a receipt from between the announcement and the boundary | It is renewed by headers, and once more after the next change, whose root covers it. If it is first renewed after `propose --history-root`, once is enough. |
-| an offline check | With the change in its epochs, it calls new receipts untied until the boundary. |
+| an offline check | With the change in its epochs, it called new receipts untied until the boundary. [Now it goes by their dates](bugs/bug-640-offline-checks-refused-fresh-receipts.md). |
 | a client at the boundary | It asks its nodes again, until a majority has answered. A receipt of the old epoch that comes after a block of the new takes a page of headers. Neither was timed. |
 | a validator that sleeps over the boundary for more than a snapshot's interval | It syncs from a snapshot, and remakes its shares of the gap. |
 | an old receipt on a chain that has no root yet | Every header up to the present committee. The upgrade and `propose --history-root` end that. |

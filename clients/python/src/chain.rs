@@ -75,7 +75,8 @@ impl Chain {
     fn verify(&self, py: Python<'_>, receipt: &str, not_before: Height) -> PyResult<Receipt> {
         self.check_trusted()?;
         let receipt = parse_receipt(receipt)?;
-        py.detach(|| receipt.verify(&AsOf::latest(&self.verifier))).map_err(of_proof)?;
+        self.epochs.go_offline();
+        py.detach(|| receipt.verify(&AsOf::now(&self.verifier))).map_err(of_proof)?;
         if receipt.block.header.height < not_before {
             return Err(not_proven(format!("the receipt is of a height before {not_before}")));
         }

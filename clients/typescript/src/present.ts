@@ -5,7 +5,7 @@
 import type { Chain, Epoch } from "./chain.js";
 import type { Header } from "./formats.js";
 import { MOST_SILENCE_MS } from "./http.js";
-import { isOverturnedBy, isRetiredBy } from "./retirement.js";
+import { asOfLatest, isOverturnedBy, isRetiredBy, type Verifier } from "./retirement.js";
 import { boundaryAfter } from "./spans.js";
 import { stopwatch } from "./stopwatch.js";
 
@@ -14,6 +14,12 @@ const SLOTS_PER_BLOCK = 2;
 
 /** All clients of a chain share what they know of it. */
 const all = new WeakMap<Chain, Present>();
+
+/** With nobody to ask, every known change counts as begun, unless dates show that its boundary is yet to come. */
+export const offline = (chain: Chain): Verifier => ({
+  ...asOfLatest(chain),
+  isTooSoon: (certified) => Present.of(chain).isBoundaryToCome(certified),
+});
 
 export class Present {
   #begun = 0;
@@ -69,14 +75,27 @@ export class Present {
    * for it, so its date tells when the boundary was still to come. So does the announcement's.
    */
   onCertified(certified: Header): void {
-    const block = this.chain.epochs.at(-1)!.proof?.block;
-    if (!block || !this.isRetiring || this.isOverturning) return;
-    const announced = ("suffix" in block ? block.suffix : block.reconfiguration).header;
-    for (const { slot, height, time } of [certified, announced]) {
-      const slots = Math.min(SLOTS_PER_BLOCK * this.blocksLeftAt(height), this.#mostSlots);
-      const leftMs = this.#spanMs(slots) - Math.abs(Date.now() - time.unix_ms);
-      if (this.chain.epochAt(slot) === this.begun && leftMs > this.#leftMs) this.#grant(leftMs);
+    for (const { ageMs, blocksLeft } of this.#trueDates(certified)) {
+      const leftMs = this.#spanMs(Math.min(SLOTS_PER_BLOCK * blocksLeft, this.#mostSlots)) - ageMs;
+      if (leftMs > this.#leftMs) this.#grant(leftMs);
     }
+  }
+
+  /** Whether only the latest change retires its signers, and by those dates there has not been time for the blocks up to it. */
+  isBoundaryToCome(certified: Header): boolean {
+    if (isRetiredBy(this.chain.epochAt(certified.slot), this.begun)) return false;
+    return this.#trueDates(certified).some((it) => it.ageMs < it.blocksLeft * this.begun.parameters.slot_ms);
+  }
+
+  #trueDates(certified: Header): { ageMs: number; blocksLeft: number }[] {
+    const block = this.chain.epochs.at(-1)!.proof?.block;
+    if (!block || !this.isRetiring || this.isOverturning) return [];
+    return [certified, ("suffix" in block ? block.suffix : block.reconfiguration).header]
+      .filter(({ slot }) => this.chain.epochAt(slot) === this.begun)
+      .map(({ height, time }) => ({
+        ageMs: Math.abs(Date.now() - time.unix_ms),
+        blocksLeft: this.blocksLeftAt(height),
+      }));
   }
 
   /** A node says that it has come to `height`. It may be too busy to prove that, so only a majority outweighs it. */

@@ -57,18 +57,22 @@ export interface Verifier {
   present(): Epoch;
   /** Whether hashes tie the block that this untrusted JSON has certificates for. */
   hasTied?(finality: unknown): boolean;
+  /** Whether the present epoch was only taken for that, and is yet to begin by the date of a `certified` header. */
+  isTooSoon?(certified: Header): boolean;
 }
 
 /** Whether good certificates prove the `certified` header. `finality` is the untrusted JSON that holds them. */
 export const believes = (verifier: Verifier, certified: Header, finality?: unknown): boolean =>
-  verifier.hasTied?.(finality) || !isRetiredBy(verifier.chain.epochAt(certified.slot), verifier.present());
+  verifier.hasTied?.(finality) ||
+  !isRetiredBy(verifier.chain.epochAt(certified.slot), verifier.present()) ||
+  (verifier.isTooSoon?.(certified) ?? false);
 
 /** No honest validator attests to a false snapshot, so there are no honest signatures to complete. */
 export const believesSnapshot = (verifier: Verifier, { slot }: Header): boolean =>
   !isOverturnedBy(verifier.chain.epochAt(slot), verifier.present());
 
-/** With nobody to ask, every known change counts as begun. */
-export const offline = (chain: Chain): Verifier => ({ chain, present: () => chain.epochs.at(-1)! });
+/** Every known change counts as begun, so what passes needs no renewal. */
+export const asOfLatest = (chain: Chain): Verifier => ({ chain, present: () => chain.epochs.at(-1)! });
 
 /** It believes retired keys too. That is enough only where something else ties the block to the present. */
 export const bySignatures = (chain: Chain): Verifier => ({ chain, present: () => chain.epochs[0]! });

@@ -4,7 +4,8 @@ import { checkChain, type Chain } from "./chain.js";
 import { bool, items, readObject, string, struct } from "./codec.js";
 import { ensure } from "./errors.js";
 import { Address, type Receipt } from "./formats.js";
-import { offline, type Verifier } from "./retirement.js";
+import { offline } from "./present.js";
+import type { Verifier } from "./retirement.js";
 import { atOnce, type Steps } from "./steps.js";
 import { checkReceipt } from "./verify.js";
 

@@ -10,7 +10,7 @@ import type { Question } from "./failover.js";
 import { FinalityProof, type BlockId, type Header } from "./formats.js";
 import type { Api } from "./http.js";
 import type { Present } from "./present.js";
-import { believes, bySignatures, isRetiredBy, offline, type Verifier } from "./retirement.js";
+import { asOfLatest, believes, bySignatures, isRetiredBy, type Verifier } from "./retirement.js";
 import { inTurns } from "./steps.js";
 import { ABRIDGED, type Stretches } from "./stretches.js";
 import { certifiedBy, checkProof, lastHeaderOf, outline } from "./verify.js";
@@ -153,7 +153,7 @@ export class Ties implements Verifier {
     const unread = await api.request(`/v1/history/${height}`);
     const { header, finality } = outline(unread);
     ensure(header.height === height && "history" in finality, "WrongBlock", `this is no path for height ${height}`);
-    return inTurns(checkProof(offline(this.chain), { header, descendants: [], finality }));
+    return inTurns(checkProof(asOfLatest(this.chain), { header, descendants: [], finality }));
   }
 
   /** The first height of the first epoch after `height` that `present` does not retire. */
@@ -175,4 +175,4 @@ export class Ties implements Verifier {
 
 /** Whether a checked `proof` needs no renewal. */
 export const passesOffline = (chain: Chain, proof: FinalityProof): boolean =>
-  "history" in proof.finality || believes(offline(chain), certifiedBy(proof));
+  "history" in proof.finality || believes(asOfLatest(chain), certifiedBy(proof));

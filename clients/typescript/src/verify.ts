@@ -8,7 +8,8 @@ import { ensure } from "./errors.js";
 import { Address, BalanceProof, Certificate, FinalityProof, Hash, Header, Manifest, Receipt } from "./formats.js";
 import { Transfer, Vote, type Aggregate, type Block, type BlockId, type Claim, type Finality } from "./formats.js";
 import { checkHistory, checkInclusion, checkPage, growTree } from "./merkle.js";
-import { believes, believesSnapshot, bySignatures, offline, type Verifier } from "./retirement.js";
+import { offline } from "./present.js";
+import { believes, believesSnapshot, bySignatures, type Verifier } from "./retirement.js";
 import { atOnce, type Steps } from "./steps.js";
 
 function requirements(claim: Claim): { percent: bigint; vote: Vote; fallback?: Vote } {

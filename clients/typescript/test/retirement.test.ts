@@ -197,10 +197,12 @@ test("payments go on while a change is pending, and their receipts can be renewe
     conduct.height = ANNOUNCED_AT + 20;
     const [client, signal] = await strict(context, world, chain, [...conducts], { patienceMs: 1_000 });
     const receipt = await client.submit(world.receipt.transfer, signal);
-    assert.throws(() => verifyReceipt(chain, receipt), UNTIED);
+    if (world === slight) verifyReceipt(chain, receipt);
+    else assert.throws(() => verifyReceipt(chain, receipt), UNTIED);
     await assert.rejects(client.renew(receipt), { ...UNTIED, message: new RegExp(`height ${world.boundary + 1}`) });
     conduct.height = undefined;
     verifyReceipt(chain, await client.renew(receipt));
+    assert.throws(() => verifyReceipt(chain, receipt), UNTIED);
   }
 });
 
@@ -230,6 +232,20 @@ test("a small change from a file is pending only as long as its dates allow", as
   const leaver = { forged: world.forged, tells: true };
   const [client, signal] = await strict(context, world, world.knowing(), [leaver, leaver]);
   await assert.rejects(client.submit(world.forged.transfer, signal), { code: "untied" });
+});
+
+test("offline, a small change refuses no receipt while dates show its boundary to be yet to come", () => {
+  for (const [ageMs, leavers, passes] of [
+    [0, [SMALL], true],
+    [300_000, [SMALL], false],
+    [-300_000, [SMALL], false],
+    [0, [0, 1], false],
+  ] as const) {
+    const world = replaced(3, ANNOUNCED_AT + 10, Date.now() - ageMs, [...leavers]);
+    const check = () => verifyReceipt(world.knowing(), world.receipt);
+    if (passes) check();
+    else assert.throws(check, UNTIED);
+  }
 });
 
 test("a proven balance outlasts a small change, for no honest validator attests to a false one", () => {

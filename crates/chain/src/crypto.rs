@@ -9,7 +9,7 @@ use zerocopy::IntoBytes;
 
 use crate::keys::{VOTE_SUITE, parse_point};
 use crate::{
-    Aggregate, BlockId, Chain, Committee, Domain, Epoch, Hash, Payment, ProofError, Seal, Signature,
+    Aggregate, BlockId, Chain, Committee, Domain, Epoch, Hash, Header, Payment, ProofError, Seal, Signature,
     SignedSlice, SignedVote, SliceHeader, Slot, Transfer, ValidatorId, ValidatorKeys, Vote, VoteSignature,
 };
 
@@ -49,6 +49,11 @@ pub trait Verifier: Send + Sync {
 
     /// Whether hashes are known to tie `block` to the present, so that it does not matter who has certified it.
     fn has_tied(&self, _block: &BlockId) -> bool {
+        false
+    }
+
+    /// Whether the present epoch was only taken for that, and is yet to begin by the date of a `certified` header.
+    fn is_too_soon(&self, _certified: &Header) -> bool {
         false
     }
 
@@ -190,6 +195,10 @@ impl Chain {
 impl Verifier for Chain {
     fn chain(&self) -> &Chain {
         self
+    }
+
+    fn is_too_soon(&self, certified: &Header) -> bool {
+        self.is_boundary_to_come(certified)
     }
 
     fn sum(&self, signatures: &[VoteSignature]) -> Option<VoteSignature> {

@@ -51,11 +51,15 @@ impl Chain {
     /// A `trusted` hash is some [`crate::Epoch::hash`], which the file must reach. It vouches for that change and all before it,
     /// so their signatures are not checked, and keys that had been retired by then can forge no other.
     ///
-    /// A file cannot say that its last change has yet to take effect, so that counts as [begun](Self::on_begun).
+    /// A file cannot say that its last change has yet to take effect, so that counts as [begun](Self::on_begun), unless
+    /// [dates show otherwise](Self::is_boundary_to_come).
     pub fn read_epochs(&self, file: &[u8], trusted: Option<Hash>) -> Result<(), EpochsFileError> {
         let proofs = self.parse_epochs(file)?;
         let last = proofs.len() as EpochNumber;
-        self.add_changes(proofs, trusted).map(|()| self.on_begun(last))
+        self.add_changes(proofs, trusted)?;
+        self.epochs().filter(|it| Some(it.hash) == trusted).for_each(|it| self.on_begun(it.number));
+        self.on_listed(last);
+        Ok(())
     }
 
     fn add_changes(

@@ -80,8 +80,10 @@ impl FinalityProof {
         }
         let block = self.verify_signed(verifier)?;
         match verifier.check_not_retired(certified.slot) {
-            Err(error) if !verifier.has_tied(&certified.id(&chain.id())) => Err(error),
-            _ => Ok(block),
+            Err(_) if verifier.has_tied(&certified.id(&chain.id())) || verifier.is_too_soon(certified) => {
+                Ok(block)
+            }
+            verdict => verdict.map(|()| block),
         }
     }
 

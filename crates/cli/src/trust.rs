@@ -69,8 +69,7 @@ impl Trust {
             "no known epoch has the trusted hash: {} is missing, behind or forged. Fetch it with `tidewater epochs`",
             self.file(genesis).display()
         );
-        // Nobody can say that the last change has yet to take effect.
-        epochs.chain().on_begun(epochs.chain().latest_epoch().number);
+        epochs.go_offline();
         Ok(epochs.chain().clone())
     }
 

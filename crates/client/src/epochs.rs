@@ -116,6 +116,11 @@ impl Epochs {
         heights.fold(self.begun_at.load(Relaxed), Height::max)
     }
 
+    /// Comes before a check that asks nobody. The chain learns what is known to have begun, such as by the trusted hash.
+    pub fn go_offline(&self) {
+        self.chain.on_begun(self.begun().number);
+    }
+
     /// The epoch by which it is judged who has retired: the latest, unless that may be taken as yet to begin.
     pub fn present(&self) -> &Epoch {
         let grace = self.grace.lock();

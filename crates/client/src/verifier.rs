@@ -89,6 +89,10 @@ impl Verifier for CachingVerifier {
         self.tied.contains(block)
     }
 
+    fn is_too_soon(&self, certified: &Header) -> bool {
+        self.epochs.is_none() && self.chain.is_boundary_to_come(certified)
+    }
+
     fn check_votes(&self, vote: &Vote, votes: &Aggregate) -> bool {
         let key = (self.chain.committee(vote.slot()).id(), *vote, votes.clone());
         if self.passed.contains(&key) {

@@ -147,3 +147,43 @@ fn one_leaked_key_cannot_make_the_honest_votes_for_a_skipped_block_a_proof() {
     };
     assert_eq!(proof.verify(&*test.chain), Err(ProofError::Untied), "a skipped block passes as final");
 }
+
+#[test]
+fn offline_a_small_change_refuses_no_receipt_while_dates_show_its_boundary_to_be_yet_to_come() {
+    let now_ms = std::time::UNIX_EPOCH.elapsed().unwrap().as_millis() as u64;
+    let dated = |slot, height, age_s: i64| {
+        let time = BlockTime { unix_ms: now_ms.strict_sub_signed(age_s * 1000), ..BlockTime::ZERO };
+        Header { slot, height, time, slices: 1, ..Header::GENESIS }
+    };
+    // The leavers, the ages of the announcement and of the block, and how many blocks lie between that and the next epoch.
+    for (leavers, announced_s, age_s, left, passes) in [
+        (1, 3600, 0, 500, true),
+        (1, 0, 3600, 500, true),
+        (1, 3600, 250, 500, false),
+        (1, 3600, -250, 500, false),
+        (1, 3600, 1, 1, false),
+        (3, 0, 0, 500, false),
+    ] {
+        let test = TestChain::new(&[100; 5]);
+        let changes = [vec![UPGRADE], set_stakes(&[(0, 0), (1, 0), (2, 0)][..leavers])].concat();
+        let change = test.announce_over(test.approve(test.propose(changes)), 2, &[dated(1, 1, announced_s)]);
+        test.chain.extend(change).unwrap();
+        let (coming, file) = (test.chain.latest_epoch(), test.chain.epochs_file());
+        let header = dated(coming.first_height, coming.first_height - left, age_s);
+        let finality = test.finality(header.id(&test.chain.id()));
+        let proof = FinalityProof { header, descendants: Vec::new(), finality };
+        let check = |verifier: &dyn Verifier| proof.verify(verifier).err();
+        let reading = |trusted| {
+            let chain = test.chain.at_genesis();
+            chain.read_epochs(&file, trusted).unwrap();
+            chain
+        };
+
+        let (untied, case) = (Some(ProofError::Untied), (leavers, announced_s, age_s, left));
+        let verdict = untied.filter(|_| !passes);
+        assert_eq!([check(&reading(None)), check(&AsOf::now(&*test.chain))], [verdict; 2], "{case:?}");
+        assert_eq!([check(&reading(Some(coming.hash))), check(&AsOf::latest(&*test.chain))], [untied; 2]);
+        test.chain.on_begun(coming.number);
+        assert_eq!([check(&*test.chain), check(&AsOf::now(&*test.chain))], [untied; 2]);
+    }
+}
