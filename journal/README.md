@@ -205,6 +205,7 @@ A page called *attacked* tells of an attempt to break a design, and is listed af
 - [The ledger: cache misses and pauses](ledger.md): executing on the thread that votes
 - [The flat ledger, without an undo](flat-ledger.md): rows, tables of one cache line, and why rival blocks keep tables of their own
 - [Snapshots that follow what changed](snapshots-that-follow-changes.md): no copy, no lock, anchored pages, and 200 million accounts
+- [The flat ledger and its snapshots, attacked](flat-ledger-attacked.md): an independent model of every root, beside 0.3.0 and across the upgrade
 - [Dust: bounding the accounts](dust.md): the least balance
 - [The log: a short sync before each vote](log.md): what a vote waits for
 - [The id index: sorted runs](id-index.md): finding any transfer by its id
@@ -695,6 +696,7 @@ The first 47 are numbered by their harm, worst first. Those that are still open 
 - [643. After a hasty turnover nobody had the peaks of history](bugs/bug-643-a-turnover-lost-the-peaks.md): partly open
 - [538. With a trusted hash that is set too soon, a sleeper can lack both words](bugs/bug-538-too-few-for-either-word.md)
 - [539. A few leaked keys can complete the honest votes for a skipped block](bugs/bug-539-leaked-keys-complete-old-votes.md)
+- [660. An old snapshot kept every later change in memory](bugs/bug-660-an-old-snapshot-kept-every-change.md)
 - [555. A follower's failed core passed for a hung disk](bugs/bug-555-a-failed-core-passed-for-a-hung-disk.md)
 - [650. An empty slice of halves was valid under the older protocols](bugs/bug-650-an-empty-slice-of-halves.md)
 - [651. Whoever sent a receipt's transfer again was told to sign it](bugs/bug-651-advice-to-sign-a-paid-transfer.md)

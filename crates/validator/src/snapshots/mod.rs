@@ -5,6 +5,8 @@
 
 mod joiner;
 mod round;
+#[cfg(test)]
+mod tests;
 
 use std::sync::Arc;
 
@@ -19,7 +21,7 @@ use crate::policy::snapshots::STALLS_FOR_A_SNAPSHOT;
 use crate::view::View;
 use crate::{Command, Counter, Forged, Job, Time};
 
-/// While no newer one is certified, a snapshot is given up once the ledger has spent this much memory on keeping it as it was.
+/// Once two later ones have come due, a snapshot is given up if the ledger has spent this much memory on keeping it as it was.
 /// At 48,000 transfers a second that takes about eight minutes.
 const MAX_UPKEEP_BYTES: usize = 1 << 29;
 
@@ -100,18 +102,27 @@ impl Snapshots {
 impl Snapshots {
     /// To be called whenever the ledger has a new tip.
     pub(crate) fn on_tip(&mut self, cx: &mut Context, ledger: &Ledger) {
+        self.on_tip_within(MAX_UPKEEP_BYTES, cx, ledger);
+    }
+
+    fn on_tip_within(&mut self, most_upkeep: usize, cx: &mut Context, ledger: &Ledger) {
         let height = ledger.tip().height;
-        let is_due = height.is_multiple_of(cx.chain.rules_at(height).snapshot_blocks());
-        if !is_due || height < self.best_height() {
+        let interval = cx.chain.rules_at(height).snapshot_blocks();
+        if !height.is_multiple_of(interval) {
             return;
+        }
+        let is_kept =
+            |it: &Certified| it.image.height() + interval >= height || it.image.upkeep_bytes() <= most_upkeep;
+        if height < self.best_height() {
+            // So far behind, no vote waits while this thread frees them.
+            return self.shelf.retain(is_kept);
         }
         let uncertified = match std::mem::replace(&mut self.own, Own::Hashing) {
             Own::None => None,
             Own::Hashing => return cx.effects.count(Counter::SnapshotsLeftOut, 1),
             Own::Attesting(image, _) => Some(image),
         };
-        let is_kept = |it: &&Certified| uncertified.is_none() || it.image.upkeep_bytes() <= MAX_UPKEEP_BYTES;
-        let kept = self.shelf.iter().take(1).filter(is_kept).count();
+        let kept = usize::from(self.shelf.first().is_some_and(is_kept));
         let retired = self.shelf.drain(kept..).map(|it| it.image).chain(uncertified).collect();
         let earlier = self.shelf.first().map(|it| it.image.clone());
         cx.effects.run(Job::Snapshot(Work::Hash(Box::new(ledger.snapshot()), earlier, retired)));
