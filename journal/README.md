@@ -665,6 +665,9 @@ The first 47 are numbered by their harm, worst first. Those that are still open 
 - [448. `pay` ignored `--restored yes`, and paid a line again](bugs/bug-448-restored-was-ignored.md)
 - [460. A fence that was logged again moved into the next epoch](bugs/bug-460-a-repeated-fence-crosses-a-boundary.md)
 - [461. A validator served a forged copy of `shares/`](bugs/bug-461-a-forged-copy-of-the-shares.md)
+- [670 and 671. A hand-over could spoil the shares that it copied, and lose blocks](bugs/bug-670-a-boundary-spoilt-the-copies.md)
+- [672 to 674. Adopted shards were lost with each disk, ignored from leavers, and written to full disks](bugs/bug-672-adopted-shards-were-not-kept-up.md)
+- [675. Requests to dead peers starved a block that a live one had](bugs/bug-675-the-dead-filled-the-line.md)
 - [462. Leavers that lie before their release can spoil a volume's index](bugs/bug-462-leavers-can-spoil-an-index.md)
 - [463. A forged change ended a new machine's hearing of its peers](bugs/bug-463-a-forged-change-ends-the-hearing.md)
 - [465. `balance --proven --min-height` believed retired keys beside a slow honest node](bugs/bug-465-a-balance-since-a-height.md)

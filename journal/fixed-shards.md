@@ -50,7 +50,7 @@ The trees of all shares now grow with each stripe. Built at the volume's end, as
 - We guessed that narrow rows would suit the cache, as they do for one share each. With 6,144 hashes to feed, they were the slowest.
 - A peer that names extra shards is a new source for a stripe. Unbounded, 240 liars could have named 77,000 runs in each turn. Each now names them once, and at most twice its stake's part.
 - `a_block_that_is_slow_to_come_whole_is_not_unavailable` failed when the scrub stopped counting a cell's paths, which only shifts its turns by microseconds. We count them again, so that earlier protocols keep their pace exactly, and it passes in both forms.
-  But so it passes by luck: a question can starve for four seconds there, and is then "unavailable" and not "busy". We suspect that full requests to dead peers fill the line. Asking a silent peer for one chunk may mend that, and was not tried.
+  But so it passes by luck: a question can starve for four seconds there, and is then "unavailable" and not "busy". We suspect that full requests to dead peers fill the line. Asking a silent peer for one chunk [has since mended that](bugs/bug-675-the-dead-filled-the-line.md).
 
 ## On real processes
 
@@ -69,5 +69,5 @@ One run each, in a debug build on a crowded machine.
 - Each hand-over still has every member read all its shards again.
 - A newcomer that starts later than that remakes its shards.
 - Stake that answers but never stores is not silent. Over a fifth of that still stops all dropping.
-- Adoption checks no free room. It adds up to half to the shares of eight volumes before the first of them is dropped.
+- Adoption adds up to half to the shares of eight volumes before the first of them is dropped.
 - The status does not say who is excused.

@@ -193,7 +193,7 @@ impl Heir {
         taken: [Option<Volume>; 3],
     ) -> io::Result<()> {
         let is_free = |volume: &Volume| !taken.contains(&Some(*volume));
-        self.copies.retain(|volume, _| library.shelf.copying.contains(volume));
+        self.copies.retain(|volume, _| library.shelf.copying.contains(volume) && is_free(volume));
         for (volume, _) in self.copies.extract_if(.., |volume, _| !library.shelf.short().contains(volume)) {
             cx.disk.discard(volume)?;
         }
@@ -255,6 +255,7 @@ impl Heir {
                     continue;
                 }
                 promised += draft.bytes as u64;
+                library.shelf.begin(cx, volume)?;
                 copy.draft = Some(draft);
             }
             let fetch = |draft: &mut Draft| draft.fetch(cx, &mut library.shelf, &mut self.line, volume);

@@ -6,7 +6,7 @@
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
-use tidewater_chain::{Epoch, EpochNumber, Hash, Height, Stake, ValidatorId, quorum};
+use tidewater_chain::{Committee, Epoch, EpochNumber, Hash, Height, Stake, ValidatorId, quorum};
 use tidewater_rotor::{Time, Urn};
 
 use crate::audit::Auditor;
@@ -80,11 +80,12 @@ impl Roll {
         self.extras.insert(from, extras);
     }
 
-    /// As many of the shards in these `runs` as exist, up to twice what `peer`'s stake stands for. Nobody adopts more.
+    /// As many of the shards in these `runs` as exist, up to twice what `peer`'s stake stands for in any committee that keeps them.
+    /// Nobody adopts more.
     fn credible(&self, peer: ValidatorId, runs: &[Run]) -> Vec<Run> {
-        let (code, committee) = (&self.layout.code, self.layout.latest().1);
-        let shards = if code.has_shards() { code.shares() } else { 0 };
-        let fair = (u128::from(committee.stake(peer)) * shards as u128).div_ceil(committee.total().into());
+        let shards = if self.layout.code.has_shards() { self.layout.code.shares() } else { 0 };
+        let part = |of: &Committee| (u128::from(of.stake(peer)) * shards as u128).div_ceil(of.total().into());
+        let fair = self.layout.keepers.iter().map(|(_, it)| part(it)).max().unwrap_or(0);
         let named = runs.iter().flat_map(|it| it.shares()).take(2 * fair as usize);
         Run::covering(named.filter(|&it| usize::from(it) < shards))
     }
@@ -92,6 +93,12 @@ impl Roll {
     /// Each peer with each run of extra shards that it has named.
     pub(crate) fn extras(&self) -> impl Iterator<Item = Source> {
         self.extras.iter().flat_map(|(&peer, runs)| runs.iter().map(move |&run| (peer, run)))
+    }
+
+    /// Whether some honest validator must be among those.
+    pub(crate) fn shows_extras(&self) -> bool {
+        let named = self.extras.iter().filter(|it| !it.1.is_empty());
+        self.most(named.map(|it| *it.0)) >= quorum::SOME_HONEST
     }
 
     /// Whether these `holders`, each with its extra shards, make up for another copy.
@@ -193,11 +200,15 @@ impl Roll {
         self.audit_began_at = None;
     }
 
-    /// Whether the honest may have too few shares to decode. It takes their own word, so being cut off among liars is not enough.
-    pub(crate) fn shows_loss(&self, cx: &Context) -> bool {
+    /// Whether all have had time to answer, and as many have as always must.
+    pub(crate) fn has_heard_most(&self, cx: &Context) -> bool {
         self.poll.has_waited(cx.now)
             && self.most(self.those(|_| true).chain([cx.terms.me])) >= ANSWERING_PERCENT
-            && self.most(self.those(|word| word.share.is_some())) < ANSWERING_PERCENT
+    }
+
+    /// Whether the honest may have too few shares to decode. It takes their own word, so being cut off among liars is not enough.
+    pub(crate) fn shows_loss(&self, cx: &Context) -> bool {
+        self.has_heard_most(cx) && self.most(self.those(|word| word.share.is_some())) < ANSWERING_PERCENT
     }
 
     /// The epochs whose committees to go by, the latest first, for as long as none has decided.

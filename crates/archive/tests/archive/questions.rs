@@ -140,6 +140,16 @@ fn a_block_of_shards_that_is_slow_to_come_whole_is_not_unavailable() {
     ask_beside_another_client(leap_with_one_holder(World::sharded));
 }
 
+/// Whose request finds room on the line depends on when it comes.
+#[test]
+fn requests_to_dead_peers_starve_no_block_that_comes_whole() {
+    for tenths in 1..=8 {
+        let mut world = after_a_leap_with_one_holder();
+        world.run_for(0.3 * f64::from(tenths));
+        ask_beside_another_client(world);
+    }
+}
+
 fn ask_beside_another_client(mut world: World) {
     for height in [6, 11, 16] {
         for number in 0..5 {

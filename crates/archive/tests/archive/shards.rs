@@ -2,7 +2,7 @@
 
 use std::ops::Range;
 
-use tidewater_archive::{Answer, Message, Question, Run};
+use tidewater_archive::{Answer, Message, Question, Run, Space};
 use tidewater_chain::{Change, Parameter};
 
 use crate::handover::{admit, remove};
@@ -150,6 +150,42 @@ fn one_who_drops_late_gets_the_others_to_adopt_for_blocks_that_they_have_dropped
     world.run_until(|world| has_dropped(world, 19..20));
     (6..14).for_each(|id| world.stop(id));
     check_all_blocks(&mut world, 14);
+}
+
+#[test]
+fn nobody_adopts_without_the_room() {
+    let mut world = with_silent(0..6);
+    world.members.iter_mut().for_each(|it| it.disk.space = |_| Space::Exhausted);
+    world.run_for(10.0);
+    let before = kept(&world, 6..20);
+    world.run_for(90.0);
+    assert_eq!(kept(&world, 6..20), before);
+    world.members.iter_mut().for_each(|it| it.disk.space = |_| Space::Scant);
+    world.run_until(|world| has_dropped(world, 6..20));
+}
+
+/// A validator that starts has excused nobody, so it first remakes only its own shards.
+#[test]
+fn adopted_shards_outlast_the_replacement_of_disks_in_turn() {
+    let mut world = with_silent(0..6);
+    world.run_until(|world| has_dropped(world, 6..20));
+    for id in 14..20 {
+        world.replace_disk(id);
+        world.run_until(|world| world.members[id].disk.files.len() == 6);
+    }
+    world.run_for(90.0);
+    (6..14).for_each(|id| world.stop(id));
+    check_all_blocks(&mut world, 19);
+}
+
+#[test]
+fn a_leaver_gives_the_shards_that_it_has_adopted() {
+    let mut world = with_silent(0..6);
+    world.run_until(|world| has_dropped(world, 6..20));
+    (6..14).for_each(|id| world.stop(id));
+    world.change(remove(14..19));
+    world.members[19].disk.space = |_| Space::Exhausted;
+    check_all_blocks(&mut world, 19);
 }
 
 #[test]
