@@ -152,6 +152,9 @@ impl World<'_> {
                 }
             }
             Errand::Message(from, message) => {
+                if !host.is_ghost {
+                    self.oracle.archives.on_heard(self.now, from, host.id);
+                }
                 archivist.on_message(now, &mut disk, (from, &message), &mut out)
             }
             Errand::Ask(question) => {

@@ -2,6 +2,7 @@
 //! the end every validator has its shares and can answer. No share is deleted, and no leaver released, before a later committee has enough.
 
 use std::cell::RefCell;
+use std::cmp::Reverse;
 use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
 use std::sync::Arc;
@@ -16,6 +17,11 @@ use crate::paths::Paths;
 use crate::plan::Plan;
 use crate::{MS, Micros, SECOND};
 
+/// Nobody is excused from storage sooner.
+const SILENCE: Micros = 60 * SECOND;
+/// That is every possible loss among ten holders, and the likeliest to hurt among more.
+const MOST_LOSSES_TRIED: usize = 1 << 10;
+
 /// A run waits for blocks to be dropped if no validator retains more than this.
 const LONGEST_AWAITED_RETENTION: Height = 40;
 
@@ -28,6 +34,8 @@ pub(crate) struct Archives<'a> {
     /// The shares of each volume that each validator has ever had durably, and those in its last file.
     held: BTreeMap<(Volume, ValidatorId), [BTreeSet<ShareId>; 2]>,
     dealer: RefCell<Dealer>,
+    /// When an archivist last heard from a peer, and when it last did so after a [`SILENCE`].
+    heard: BTreeMap<(ValidatorId, ValidatorId), [Micros; 2]>,
     released: BTreeSet<ValidatorId>,
     /// Who has rebuilt something for a client since the healing.
     answered: BTreeSet<ValidatorId>,
@@ -41,12 +49,13 @@ pub(crate) struct Archives<'a> {
 
 impl<'a> Archives<'a> {
     pub(super) fn new(plan: &'a Plan, cluster: &'a Cluster) -> Self {
-        let (held, dealer, released, answered, busy_since) = Default::default();
+        let (held, dealer, heard, released, answered, busy_since) = Default::default();
         Self {
             plan,
             cluster,
             held,
             dealer,
+            heard,
             released,
             answered,
             busy_since,
@@ -78,6 +87,10 @@ impl<'a> Archives<'a> {
 
     /// Whether 80% of some committee that passes `test` can say that it has all its shares of `volume`.
     fn is_kept(&self, volume: Volume, test: impl Fn(&Epoch) -> bool) -> bool {
+        self.is_kept_by(80, volume, test)
+    }
+
+    fn is_kept_by(&self, percent: u64, volume: Volume, test: impl Fn(&Epoch) -> bool) -> bool {
         let mut epochs = self.cluster.chain.epochs().skip(self.epoch_of(volume).number as usize);
         epochs.any(|epoch| {
             let has_all = |id| {
@@ -87,31 +100,57 @@ impl<'a> Archives<'a> {
             };
             let holders =
                 epoch.committee.ids().filter(|&id| self.plan.byzantine.contains(&id) || has_all(id));
-            test(epoch) && epoch.committee.reaches(holders.map(|id| epoch.committee.stake(id)).sum(), 80)
+            epoch.committee.reaches(holders.map(|id| epoch.committee.stake(id)).sum(), percent) && test(epoch)
         })
     }
 
-    /// Whether, in some epoch, the honest have had enough shards of `volume` to outlast the loss of all that could go with the liars.
-    /// It takes away those first who have most for their stake, and trusts no table.
-    fn outlasts_losses(&self, volume: Volume) -> bool {
-        let mut epochs = self.cluster.chain.epochs().skip(self.epoch_of(volume).number as usize);
-        epochs.any(|Epoch { committee, .. }| {
-            let (liars, honest): (Vec<_>, Vec<_>) =
-                committee.ids().partition(|id| self.plan.byzantine.contains(id));
-            let ever = |id| Some((committee.stake(id), &self.held.get(&(volume, id))?[0]));
-            let mut holders = Vec::from_iter(honest.into_iter().filter_map(ever));
-            holders.sort_by_key(|(stake, shards)| {
-                std::cmp::Reverse(((shards.len() as u128) << 64) / u128::from(*stake))
-            });
-            let mut lost = liars.into_iter().map(|id| committee.stake(id)).sum::<u64>();
-            holders.retain(|(stake, _)| {
-                let stays = committee.exceeds(lost + stake, 40);
-                lost += if stays { 0 } else { *stake };
-                stays
-            });
-            BTreeSet::from_iter(holders.into_iter().flat_map(|it| it.1)).len()
-                >= Code::of(self.epoch_of(volume)).needed()
-        })
+    /// Whether the honest have had enough shards of `volume` to outlast the loss of any stake that makes 40% of `epoch`'s with the liars'.
+    /// It trusts no table.
+    fn outlasts_losses(&self, volume: Volume, Epoch { committee, .. }: &Epoch) -> bool {
+        let (liars, honest): (Vec<_>, Vec<_>) =
+            committee.ids().partition(|id| self.plan.byzantine.contains(id));
+        let ever = |id| Some((committee.stake(id), &self.held.get(&(volume, id))?[0]));
+        let mut holders = Vec::from_iter(honest.into_iter().filter_map(ever));
+        holders.sort_by_key(|(stake, shards)| Reverse(((shards.len() as u128) << 64) / u128::from(*stake)));
+        let lying = liars.into_iter().map(|id| committee.stake(id)).sum::<u64>();
+        let (needed, mut tries) = (Code::of(self.epoch_of(volume)).needed(), MOST_LOSSES_TRIED);
+        let mut open = vec![(0, lying, BTreeSet::<ShareId>::new())];
+        // Depth first, and those go first who have most for their stake.
+        while let Some((place, lost, left)) = open.pop().filter(|_| tries > 0) {
+            if left.len() >= needed {
+                tries -= 1;
+                continue;
+            }
+            let Some(&(stake, shards)) = holders.get(place) else { return false };
+            open.push((place + 1, lost, &left | shards));
+            open.extend((!committee.exceeds(lost + stake, 40)).then_some((place + 1, lost + stake, left)));
+        }
+        true
+    }
+
+    pub(crate) fn on_heard(&mut self, now: Micros, from: ValidatorId, to: ValidatorId) {
+        let [last, returned] = self.heard.entry((to, from)).or_default();
+        *returned = if now >= *last + SILENCE { now } else { *returned };
+        *last = now;
+    }
+
+    /// Whether over a fifth of `epoch`'s stake has long said nothing to `id`, or had until a moment ago.
+    fn may_excuse(&self, now: Micros, id: ValidatorId, Epoch { committee, .. }: &Epoch) -> bool {
+        let is_silent = |peer: &ValidatorId| {
+            let [last, returned] = self.heard.get(&(id, *peer)).copied().unwrap_or_default();
+            *peer != id && (now >= last + SILENCE || (returned > 0 && now < returned + 5 * SECOND))
+        };
+        committee.exceeds(committee.ids().filter(is_silent).map(|it| committee.stake(it)).sum(), 20)
+    }
+
+    /// Under four fifths will do only for shards, and beside stake that is silent. Two thirds must hold them even then.
+    fn may_go(&self, (now, id): (Micros, ValidatorId), volume: Volume) -> bool {
+        if !self.epoch_of(volume).rules.archives_in_shards() {
+            return self.is_kept(volume, |_| true);
+        }
+        self.is_kept(volume, |epoch| self.outlasts_losses(volume, epoch))
+            || self
+                .is_kept_by(67, volume, |it| self.may_excuse(now, id, it) && self.outlasts_losses(volume, it))
     }
 
     pub(crate) fn on_published(
@@ -194,15 +233,10 @@ impl<'a> Archives<'a> {
         heights: Range<Height>,
         tip: Height,
     ) -> Verdict {
-        let may_excuse = u128::from(now) >= self.cluster.chain.long_absence().as_micros();
         let retained = self.plan.retained(id);
         require!(heights.end + retained <= tip + 1, "retained", "{id} drops {heights:?} at height {tip}");
-        for volume in heights.map(|height| (height - 1) / volume_blocks(&self.cluster.chain)) {
-            // Under four fifths will do only for shards, and once a silent member can have been excused.
-            let is_kept = match self.epoch_of(volume).rules.archives_in_shards() {
-                true => (self.is_kept(volume, |_| true) || may_excuse) && self.outlasts_losses(volume),
-                false => self.is_kept(volume, |_| true),
-            };
+        for volume in BTreeSet::from_iter(heights.map(|it| (it - 1) / volume_blocks(&self.cluster.chain))) {
+            let is_kept = self.may_go((now, id), volume);
             require!(is_kept, "shares first", "{id} drops volume {volume}, of which too few hold a share");
         }
         Ok(())
