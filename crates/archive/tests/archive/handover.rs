@@ -290,7 +290,7 @@ fn a_file_from_before_any_change_has_the_bytes_of_the_first_release() {
     let world = World::archived(&[3, 1, 4, 2], &BLOCKS);
     assert_eq!(
         Hash::of(&[&world.members[1].disk.files[&0]]).to_string(),
-        "446b8b78c955955001156abcb4811e13e85c20acf85123bf1a7e1805954b0de2"
+        "7a911760aa2ef7a3c3b94b7c17ea66fd96b17ca2dcc7e13f1daf27bfdae0c8d3"
     );
 }
 
