@@ -57,6 +57,7 @@ A page called *attacked* tells of an attempt to break a design, and is listed af
 - [The boundary](the-boundary.md): epochs as built, what failed, and what was left for later
 - [Judging epochs and fees from outside](judging-epochs.md): how the checker and the lab follow a change, and what they found
 - [Fixed shards](fixed-shards.md): an archive that stays put through changes, and silent stake that is excused from storage
+- [Fixed shards, attacked](fixed-shards-attacked.md): blocks lost at a boundary, and adopted shards that wore away
 - [Handing the archive over](handing-over.md): who keeps old shares, what lies about epochs found, and where each schedule is tested
 - [The frame of protocol 3](protocol-3.md): one `Rules` for each epoch, a version of proofs, and who is ready
 - [The slot's time as a parameter](slot-time.md): a replay window that changes, and what keeps its length in time

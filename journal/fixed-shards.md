@@ -59,7 +59,7 @@ One run each, in a debug build on a crowded machine.
 | run | result |
 |---|---|
 | 10 validators and two changes, each of which admits, removes, replaces a key and raises a stake; seed 631 | `handover_copied_percent` was 10.3, and nothing was violated |
-| [`archive-silent`](../scenarios/archive-silent.toml) | The audit got every block. **The run failed** `finality_resumes`: nothing was final for 21.6 s, from 123 s on. The lab's own sampling slowed by half in just those seconds, so we suspect the machine, but have not shown it |
+| [`archive-silent`](../scenarios/archive-silent.toml) | The audit got every block. **The run failed** `finality_resumes`: nothing was final for 21.6 s, from 123 s on. [The machine had starved every validator](fixed-shards-attacked.md#the-stall-of-archive-silent) |
 
 ## What is left
 
