@@ -36,3 +36,15 @@ The waits began in all at once, two seconds before the stall. Blocks then came a
 
 - The bytes of a file of the first release seemed to have changed. The test's made-up signatures had their top bit set, which now marks a half, and no valid block has such a one. Without that bit, the code from before the halves and today's give the same file.
 - One validator that mangles its messages stopped two that started on empty disks without a `trusted_hash`. That is [the rule for rival epochs](../docs/design/restarts.md#retired-keys).
+
+## On real processes
+
+One run each, in a debug build on a crowded machine.
+
+| run | result |
+|---|---|
+| Four validators of 0.3.0 that retain 16 blocks, under payouts. Two are upgraded, and a stake changes. The rest follow, then protocol 3, another change, and an empty disk. Then two are stopped | The two that were left gave all 401 blocks as a follower had them, with 107,000 transfers |
+| 22% is dead for two minutes beside a censor, and returns on empty disks. Another tenth is restarted, and later emptied. Seed 67004 | Nothing was violated |
+| Four changes, with restarts at the boundaries and a censor. Seed 67003 | **It failed** the limits of time, left transfers unanswered, and missed its last change. A sampled core thread waited for a processor 36 to 93% of the time. The checker found no wrong answer and no lost block, but lacked two audits |
+
+Two more runs were void, for the same crowding. Bug 670 was shown only in the crate's tests.
