@@ -290,11 +290,12 @@ export class Tip {
   /** How far above a height a transfer expires, if the chain has gone on for `missedMs` since. */
   #validity(missedMs: number): number {
     const { chain, floor } = this;
-    const brief = Math.max(LEAST_TILL_BLOCKS * this.slotMs, TILL_VALIDITY_MS);
-    const lifeMs = this.validators.options.till ? brief : VALIDITY_BLOCKS * beatMs(chain, chain.epochs[0]!);
+    const { till } = this.validators.options;
+    const lifeMs = till ? TILL_VALIDITY_MS : VALIDITY_BLOCKS * beatMs(chain, chain.epochs[0]!);
+    const least = till ? blocksIn(chain, floor, missedMs) + LEAST_TILL_BLOCKS : 0;
     // A validator that is a little behind may still have an earlier epoch's replay window.
     const windowAt = (height: number) => chain.epochAtHeight(Math.max(0, height)).parameters.replay_window;
     const window = Math.min(windowAt(floor), windowAt(floor - Math.floor(windowAt(floor) / 8)));
-    return Math.floor(Math.min(blocksIn(chain, floor, lifeMs + missedMs), (window * 3) / 4));
+    return Math.floor(Math.min(Math.max(least, blocksIn(chain, floor, lifeMs + missedMs)), (window * 3) / 4));
   }
 }
