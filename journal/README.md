@@ -61,6 +61,7 @@ A page called *attacked* tells of an attempt to break a design, and is listed af
 - [Handing the archive over](handing-over.md): who keeps old shares, what lies about epochs found, and where each schedule is tested
 - [The frame of protocol 3](protocol-3.md): one `Rules` for each epoch, a version of proofs, and who is ready
 - [The slot's time as a parameter](slot-time.md): a replay window that changes, and what keeps its length in time
+- [The slot's time, attacked](slot-time-attacked.md): hidden changes, killed payouts and late resends, and what held
 - [Changing the committee on real processes](changing-the-committee.md): the commands, links that follow epochs, and what playing the operator found
 - [One door for every block](the-one-door.md): what ties a retired committee's blocks to the present, on each way into a validator
 - [The one door, attacked](the-one-door-attacked.md): three ways to keep a validator from knowing of a retirement, and what held
@@ -706,3 +707,5 @@ The first 47 are numbered by their harm, worst first. Those that are still open 
 - [651. Whoever sent a receipt's transfer again was told to sign it](bugs/bug-651-advice-to-sign-a-paid-transfer.md)
 - [652. The judge of promises took a register's page for a half](bugs/bug-652-a-page-taken-for-a-half.md)
 - [710. Where all were short of something, nobody asked for smaller blocks](bugs/bug-710-the-late-were-not-heard.md)
+- [680. Before a longer slot, a till's transfer lived for three blocks](bugs/bug-680-a-tills-three-blocks.md)
+- [681. A client keeps the waits that it began with](bugs/bug-681-a-clients-first-waits.md)

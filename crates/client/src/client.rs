@@ -305,3 +305,15 @@ impl Client {
         Ok(proof)
     }
 }
+
+/// A known issue.
+#[tokio::test]
+#[should_panic(expected = "it keeps its first waits")]
+async fn a_clients_patience_grows_with_the_slot() {
+    use tidewater_chain::{Change, Parameter};
+
+    let test = tidewater_chain::testing::TestChain::with_protocol(&[1], 3);
+    let client = Client::new(test.chain.clone(), vec!["127.0.0.1:8700".parse().unwrap()]);
+    client.on_final(test.change(vec![Change::Set(Parameter::SlotMs(1_600))]).first_height);
+    assert_eq!(client.timing, Timing::of(&test.chain), "it keeps its first waits");
+}

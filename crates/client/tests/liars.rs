@@ -13,6 +13,8 @@ mod epochs;
 mod fake;
 #[path = "liars/freshness.rs"]
 mod freshness;
+#[path = "liars/slots.rs"]
+mod slots;
 
 use std::sync::Arc;
 use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
