@@ -29,10 +29,13 @@ struct Halved {
 
 impl Halved {
     fn new(tells: bool) -> Arc<Self> {
-        let test = TestChain::with_protocol(&[1; 4], 3);
+        let mut test = TestChain::with_protocol(&[1], 3);
+        let mut genesis = test.chain.genesis().clone();
+        genesis.parameters.replay_window = 8;
+        test.chain = Arc::new(Chain::reopen(genesis).unwrap());
         let (id, epoch) = (test.chain.id(), test.change(vec![Change::Set(Parameter::SlotMs(200))]));
         let paid = test.transfer(0, 1, 1, 0, test.chain.last_expiry(epoch.first_height));
-        let mut parent = Header { slot: 2_000, height: epoch.first_height - 1, ..Header::GENESIS };
+        let mut parent = Header { slot: 100, height: epoch.first_height - 1, ..Header::GENESIS };
         let seal = |number| {
             let batch = Batch::new(&id, Vec::from_iter((number == 0).then_some(paid)));
             let block = Block::seal(&id, epoch.first_slot() + number, &parent, 1, (&batch).into());
