@@ -32,7 +32,7 @@ Chains that began under protocol 1 or 2 have their slot as their beat, so nothin
 
 **A wrong guess.** Retention first kept exactly its length in time, so a longer slot kept fewer blocks than `retain_blocks` says. That breaks a promise, and the simulator said so in 11 of its first 60 seeds with changes. It is now never fewer.
 
-Two more of those seeds never ended an epoch: all newcomers had synced from a snapshot, and the leavers were switched off before anyone had the tree of history. Seed 3003001058 does the same with no change of slot, so in the new range leavers wait if another change follows.
+Two more of those seeds never ended an epoch: all newcomers had synced from a snapshot, and the leavers were switched off before anyone had the tree of history. That is [bug 643](bugs/bug-643-a-turnover-lost-the-peaks.md), which needs no change of slot.
 
 The congestion window outlives an epoch, and had kept the slot and the transfers a slot of the epoch in which its validator started. It now scales them. That was found by reading.
 

@@ -134,8 +134,6 @@ impl Plan {
         if plan.succession.is_none() || rng.random() {
             (plan.slot_ms, plan.replay_window) = (200, 2 * plan.replay_window);
         }
-        // Leavers who do not wait may take the only headers with them, and protocol 3 then allows no further change.
-        plan.succession.iter_mut().for_each(|it| it.leavers_stop &= it.changes.len() == 1);
         let mut slot_ms = plan.slot_ms;
         for steps in plan.succession.iter_mut().flat_map(|it| &mut it.changes) {
             slot_ms = pick(
