@@ -11,6 +11,9 @@ Beside that ran a till, transfers signed offline with expiries on both sides of 
 |---|---|---|
 | 400, 100, 1,600, 200, 400 | 32 | 68 payouts and 256 other transfers, each paid once |
 | 200, 800, 100, 600 | 48 | 67 payouts and 192 transfers, and 10,234 by long-lived TypeScript and Python clients |
+| 400, 1,600, 100 | 64 | 84 payouts, 193 transfers, and 13,953 by those clients |
+| 400, 1,600 | the default, 256 | 198 payouts, 485 transfers, and 17,409 by those clients |
+| 200 as in the guide, 800 | the default, 512 | 194 payouts, 751 transfers, and 1,325 by TypeScript |
 
 Every transfer that was sent again got its first answer. A lab run at 2,000 a second went to 200 ms and back, with an empty disk and restarts at the boundaries, and passed. Another got 0.04 cores a validator, reached no boundary, and was void.
 
@@ -23,7 +26,7 @@ Nothing tested that a client works out the lowest block only after it has proven
 - [A till's transfer lived for three blocks](bugs/bug-680-a-tills-three-blocks.md) in TypeScript. Mended.
 - [A client keeps its first waits](bugs/bug-681-a-clients-first-waits.md). Open.
 - The program's hint at `too_early` no longer named `replay_window`, which failed a test. Mended.
-- The guide did not say that a payout pauses for longer once the slot is longer than the genesis's.
+- The guide did not say that a payout pauses for longer once the slot is longer than the genesis's. At four times as long, runs took up to 349 s, of which 307 are by design.
 - The checker's limit for a slot is that of the run's longest slot, in every epoch. No scenario has one above 400 ms yet.
 
 Seeds 4003001000 to 4003001019 all pass. They had only been short of processor.

@@ -67,13 +67,17 @@ impl Halved {
 
     /// One who knows only the genesis. The node's status is of the first epoch.
     async fn client(self: &Arc<Self>) -> Client {
+        let refuser = Conduct { refusal: Some(Code::Expired), ..Conduct::default() };
+        // A batch asks for no block that is far above its heartbeats.
+        let at_the_tip = Conduct { tip: self.paid.payment.expires, ..refuser };
         let router = Router::new()
+            .route_service("/v1/transfers/stream", at_the_tip.router())
             .route("/v1/epochs", get(epochs))
             .route("/v1/blocks", get(blocks))
             .route("/v1/blocks/{height}", get(block))
             .route("/v1/transfers/{id}/excerpts", get(excerpts))
             .with_state(self.clone())
-            .fallback_service(Conduct { refusal: Some(Code::Expired), ..Conduct::default() }.router());
+            .fallback_service(refuser.router());
         let chain = Chain::reopen(self.test.chain.genesis().clone()).unwrap();
         let limit = Duration::from_secs(if self.tells { 300 } else { 3 });
         let timing = Timing { patience: Duration::from_secs(1), request: limit, submit: limit };
