@@ -194,12 +194,21 @@ fn relay(
 ) -> io::Result<()> {
     let (mut answers, mut back) = (node.try_clone()?, client.try_clone()?);
     thread::spawn(move || io::copy(&mut answers, &mut back).and_then(|_| back.shutdown(Shutdown::Both)));
-    let (mut bytes, mut request) = ([0; 4096], String::new());
+    let (mut bytes, mut request) = ([0; 4096], Vec::new());
     while let count @ 1.. = client.read(&mut bytes)? {
-        request += &String::from_utf8_lossy(&bytes[..count]);
-        if request.split_once("\r\n\r\n").is_some_and(|it| it.0.starts_with("GET") || it.1.ends_with('\n')) {
-            match answer(&request) {
-                None => node.write_all(request.as_bytes())?,
+        request.extend_from_slice(&bytes[..count]);
+        let text = String::from_utf8_lossy(&request);
+        // A batch may be binary, so only its length tells where it ends.
+        let is_whole = |(head, body): (&str, &str)| match head
+            .lines()
+            .find_map(|it| it.strip_prefix("content-length: ")?.parse::<usize>().ok())
+        {
+            Some(length) => request.len() >= head.len() + 4 + length,
+            None => head.starts_with("GET") || body.ends_with('\n'),
+        };
+        if text.split_once("\r\n\r\n").is_some_and(is_whole) {
+            match answer(&text) {
+                None => node.write_all(&request)?,
                 Some((status, body)) => {
                     let head = format!("HTTP/1.1 {status} Mock\r\ncontent-type: application/problem+json");
                     write!(client, "{head}\r\ncontent-length: {}\r\n\r\n{body}", body.len())?;
