@@ -22,8 +22,15 @@ Four validators and a follower of 0.3.0 were upgraded in turn and moved to proto
 | payouts: those of today's program were killed, half lost their journals, and all were run again | 89, with no line lost or repeated |
 | single payments | 953 paid, 368 as halves. 0.3.0's program refused 2,271 more, and none of those was paid |
 
+- In two more such runs, the TypeScript and Python clients signed each payment twice. Each signature got its receipt or `Duplicate` rightly, 821 times from a half.
+- 0.3.0's TypeScript client and `submit` do not notice the upgrade, and their transfers are paid. They report no outcome for a half, and never a duplicate or an expiry. Its `transfer` and `pay` send nothing.
+- Three blocks of halves were damaged in every log, in a mark, a share, a checksum or an `R`, and were pieced together. Cold storage, `check-blocks` and statements were whole.
+- The lab ran forged, unfunded, replayed and invalid transfers, `mangle`, `equivocating`, `repair-storm` and a mix under protocol 3, with no wrong answer. Runs that starved for cores or for the disk missed their times and left transfers unanswered.
+- **Honest leaders that are skipped in a row after a change of committee** are not its doing. In the run that showed it, a new key waited 32 slots for its fence, and the build from before halves skipped the same windows.
+
 ## The tests that it changed
 
 The simulator's oracle of money, the checker's rule for receipts, and the Python and TypeScript tests now compare the payment and `R`, which is the rule that is left.
-The side client of `promises/` no longer sent any paid transfer again that a block held as a half. It now sends its own. Its judge [blamed honest validators](bugs/bug-652-a-page-taken-for-a-half.md) for one block in some hundreds.
+The side client of `promises/` no longer sent any paid transfer again that a block held as a half. It now sends its own. Its judge [blamed honest validators](bugs/bug-652-a-page-taken-for-a-half.md) for a rare block.
 Liars keep whole signatures but in half of the slices with a bad transfer, so none equivocates with halves.
+The program's tests have a proxy that could not carry a binary batch, so a test of equal payments was decided by an audit after a minute, and not by the stream. It now passes bytes on.
