@@ -709,3 +709,4 @@ The first 47 are numbered by their harm, worst first. Those that are still open 
 - [710. Where all were short of something, nobody asked for smaller blocks](bugs/bug-710-the-late-were-not-heard.md)
 - [680. Before a longer slot, a till's transfer lived for three blocks](bugs/bug-680-a-tills-three-blocks.md)
 - [681. A client keeps the waits that it began with](bugs/bug-681-a-clients-first-waits.md)
+- [711. After an overload, blocks went straight back to a size that the line does not carry](bugs/bug-711-the-first-measure-was-too-high.md)

@@ -25,6 +25,9 @@ const BRAKING: f64 = 7.0;
 /// Congestion within so many slots of the last is its aftermath, and says nothing new of the capacity.
 const EPISODE_SLOTS: u32 = 3;
 
+/// A lost window leaves the capacity at so many times the usual size, or its backlog would never drain.
+const ROOM_FOR_BACKLOG: f64 = 1.25;
+
 /// The usual size is the mean of about so many blocks.
 const USUAL_BLOCKS: f64 = 16.0;
 
@@ -53,6 +56,8 @@ pub(super) struct CongestionWindow {
     congested_at: Option<Time>,
     /// This episode has cut the capacity, and has yet to do harm.
     is_on_trial: bool,
+    /// There was no capacity before this episode, and it has yet to cost a window.
+    is_first_measure: bool,
 }
 
 impl CongestionWindow {
@@ -68,6 +73,7 @@ impl CongestionWindow {
             counted: 0.0,
             congested_at: None,
             is_on_trial: false,
+            is_first_measure: false,
         }
     }
 
@@ -85,6 +91,7 @@ impl CongestionWindow {
             // A leader who sends far more than we can take shows nothing that we did not know. Nor does a loss
             // while next to nothing is sent.
             self.is_on_trial = (LEAST_CAPACITY..1.5 * self.capacity).contains(&offered);
+            self.is_first_measure = self.is_on_trial && self.capacity.is_infinite();
             if self.is_on_trial {
                 self.capacity =
                     self.capacity.min((offered * (1.0 - loss)).max(self.usual).max(LEAST_CAPACITY));
@@ -98,6 +105,17 @@ impl CongestionWindow {
         self.congested_at = Some(now);
         let share = if is_harmful { (1.0 - BRAKING * loss).max(1.0 / 8.0) } else { 1.0 - loss };
         self.brake = self.brake.min(self.capacity.min(offered.max(self.usual)) * share).max(LEAST_CAPACITY);
+    }
+
+    /// The others have given up on a leader's window. If the episode that began with no limit has cost that, its measure is
+    /// too high: a line that had room has saved some up. To come back to it would overload the line again.
+    pub(super) fn on_lost_window(&mut self, now: Time) {
+        if self.was_congested_within(now, self.slot * EPISODE_SLOTS)
+            && std::mem::take(&mut self.is_first_measure)
+        {
+            let least = (self.usual * ROOM_FOR_BACKLOG).max(LEAST_CAPACITY);
+            self.capacity = self.capacity.min((self.capacity / 2.0).max(least));
+        }
     }
 
     /// To be called in each slot of a stall, whatever its cause.
