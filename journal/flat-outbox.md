@@ -21,4 +21,4 @@ Admitting is what is left. We think that most of it is the ledger's look-ups, wh
 **A whole validator showed no gain.** Four validators at 100,000 a second spent 1.63 cores on their core threads before, and 1.61 after. That was one run each, with the old ledger, built without LTO, on a machine that was busy with other work. Executing each block four times took most of both profiles, and the outbox's table about 6% of the later one.
 500,000 a second has not been tried. The leader's queue by sender is unchanged, though piles now pass it by.
 
-[`receivers-not-looked-up`](patches/receivers-not-looked-up.patch) saves one of admission's two look-ups of an account, where the receiver's balance cannot change the verdict. It also caps a connection's seats at 524,288, and tests that a leader passes late transfers on. It has been neither built nor run.
+[`receivers-not-looked-up`](patches/receivers-not-looked-up.patch) saves one of admission's two look-ups of an account, where the receiver's balance cannot change the verdict. It has been neither built nor run.

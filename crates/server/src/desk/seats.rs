@@ -16,6 +16,8 @@ use super::reputation::Reputation;
 const OWN_SEATS: usize = 16;
 /// The most shared seats that one connection holds, unless the chain's blocks hold more in a second.
 const MAX_BORROWED: usize = 65_536;
+/// They rise no further than so many times, however short the slots are.
+const LARGEST_RISE: usize = 8;
 /// Anyone can keep these full, so there are only enough for one connection.
 const OPEN_SEATS: usize = MAX_BORROWED;
 /// There are reserved seats for so many connections. By default that is eight full blocks' worth, or about 150 MB of receipts.
@@ -46,7 +48,7 @@ impl Seats {
     }
 
     fn most_borrowed(&self) -> usize {
-        self.chain_rate.load(Relaxed).max(MAX_BORROWED)
+        self.chain_rate.load(Relaxed).clamp(MAX_BORROWED, LARGEST_RISE * MAX_BORROWED)
     }
 
     pub(super) fn try_take(&self, reputation: &Arc<Reputation>) -> Option<Seat> {
@@ -151,6 +153,13 @@ mod tests {
         let (seats, test) = (Seats::default(), tidewater_chain::testing::TestChain::new(&[1]));
         seats.follow(&Rules { block_transfers: 30_000, slot_ms: 200, ..*test.chain.rules(1) });
         assert_eq!(take_all(&seats, &Arc::default(), true).len(), OWN_SEATS + 150_000);
+    }
+
+    #[test]
+    fn the_largest_blocks_in_the_shortest_slots_give_only_so_many_seats() {
+        let (seats, test) = (Seats::default(), tidewater_chain::testing::TestChain::new(&[1]));
+        seats.follow(&Rules { block_transfers: 100_000, slot_ms: 100, ..*test.chain.rules(1) });
+        assert_eq!(take_all(&seats, &Arc::default(), true).len(), OWN_SEATS + 524_288);
     }
 
     #[test]
