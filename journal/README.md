@@ -682,6 +682,9 @@ The first 47 are numbered by their harm, worst first. Those that are still open 
 - [513. A key that had left could attest a height](bugs/bug-513-retired-key-attested-a-height.md)
 - [545. Payments expired in the client's own queue](bugs/bug-545-payments-expired-in-the-queue.md)
 - [546. A sound follower was unhealthy in an overload](bugs/bug-546-sound-follower-unhealthy-in-an-overload.md)
+- [690. One forwarder of 0.3.0 in 256 was taken for a pile](bugs/bug-690-old-forwarder-taken-for-a-pile.md)
+- [691. Single requests could keep streams refused](bugs/bug-691-single-requests-kept-streams-refused.md)
+- [692. After a stall, a shop was `busy` for another's flood](bugs/bug-692-a-stall-made-a-shop-a-pile.md)
 - [525. A long hole in the tree of history was never mended](bugs/bug-525-long-hole-in-the-tree.md)
 - [526. An upgrade could be a chain's last change](bugs/bug-526-upgrade-without-the-history.md)
 - [527. `enact` called upgraded validators old, and pointed to `--force`](bugs/bug-527-laggard-makes-all-look-old.md)

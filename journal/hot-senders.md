@@ -20,7 +20,7 @@
 |---|---|
 | The leader counts by sender | No. A Byzantine forwarder could replay a sender's old transfers to make it look hot. And among 1,200, each forwarder has too few of a flood for a count by forwarder and sender to show it |
 | A new message for piles | No. 0.3.0 would drop it, so it would need protocol 3 |
-| **The top 256th of the datagrams' numbers** | Chosen. A leader of 0.3.0 treats both alike, as before. One forwarder of 0.3.0 in 256 begins there by chance, and then yields in a backlog |
+| **The top 256th of the datagrams' numbers** | Chosen. A leader of 0.3.0 treats both alike, as before. One forwarder of 0.3.0 in 256 begins there by chance: [bug 690](bugs/bug-690-old-forwarder-taken-for-a-pile.md) |
 | A fixed pile of 250, as before | No. It is twelve blocks of a fair share among 1,200, and less than a large shop has in flight among ten |
 
 **What it cannot do.** A flood from thousands of senders is no pile, and is an ordinary overload. A Byzantine forwarder marks nothing, and gets its own turns as before. Piles share by forwarder, and then by what each sender offers, so an honest payout beside a flood is sure only of its fair share.

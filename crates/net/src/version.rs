@@ -3,7 +3,7 @@
 //! 3. The messages of `tidewater_validator::Message`, on links that follow a peer to another address.
 //! 4. Introductions, by which two validators find each other through a third.
 //! 5. Gauges of the path's MTU, and long messages in halves.
-//! 6. The proofs and snapshots of protocol 3.
+//! 6. The proofs and snapshots of protocol 3, and piles.
 //!
 //! Versions 1 and 2 had other messages. A change to any message needs a new version, or two builds would link up and then
 //! drop each other's in silence.
@@ -31,6 +31,9 @@ pub struct Versions {
 impl Versions {
     /// The first version whose builds know epochs.
     pub const WITH_EPOCHS: u16 = 5;
+
+    /// The first whose builds mark piles by the numbers of their forwards.
+    pub const WITH_PILES: u16 = 6;
 
     /// All that this build can speak.
     pub const BUILT: Self = Self { oldest: 3, newest: 6 };

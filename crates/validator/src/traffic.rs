@@ -2,8 +2,8 @@
 
 use std::ops::{Index, IndexMut};
 
-/// Whose transfers a [`Forward`](crate::Message::Forward) holds. Only their forwarder says so, and it gains nothing by a lie:
-/// either way they use its own turns.
+/// Whose transfers a [`Forward`](crate::Message::Forward) holds. Only their forwarder says so. By a lie it gains no more than
+/// any client does by a flood.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
 pub enum Traffic {
     /// Those of senders who keep within a fair share of their forwarder's room.

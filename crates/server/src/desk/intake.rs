@@ -117,15 +117,18 @@ impl Intake {
         self.tickets.lock().remove(&ticket).unwrap_or_default()
     }
 
-    /// Notes whose transfers the machine had no room for, and says whether there were any.
+    /// Notes whose lines the machine had no room for, and says whether anything was busy. Single requests go on during a refusal,
+    /// so if they counted, they could keep it from ever ending.
     pub(super) fn on_verdicts(&self, waiters: &[Waiter], verdicts: &[Admission], is_full: bool) -> bool {
         let refusal = |(waiter, verdict): (&Waiter, &Admission)| match *verdict {
-            Admission::Busy { retry_after } => Some((waiter.transfer.payment.sender, retry_after)),
+            Admission::Busy { retry_after } if waiter.line.is_some() => {
+                Some((waiter.transfer.payment.sender, retry_after))
+            }
             _ => None,
         };
         let refused = Vec::from_iter(waiters.iter().zip(verdicts).filter_map(refusal));
         self.refusals.lock().note(Instant::now(), &refused, is_full);
-        !refused.is_empty()
+        verdicts.iter().any(|it| matches!(it, Admission::Busy { .. }))
     }
 
     /// Answers the lines of streams for which the machine has just had no room. A request of its own costs more than its check.

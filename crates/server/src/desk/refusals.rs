@@ -8,8 +8,8 @@ use std::time::{Duration, Instant};
 use foldhash::HashMap;
 use tidewater_chain::Address;
 
-/// So many of a sender's transfers must be turned away for it to be a flood. One that sends a few again, to learn what has become of
-/// them, is always given the machine's own answer.
+/// So many of a sender's transfers must be turned away for it to be a flood. One that only sends a few again, to learn what has
+/// become of them, is given the machine's own answer.
 const FLOOD: usize = 16;
 
 /// The part of the time that it names, for which a `busy` stands. The machine holds back several times as much work, so it never

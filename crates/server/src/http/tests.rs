@@ -188,3 +188,18 @@ async fn a_flood_is_told_when_to_come_back_unchecked_but_forgeries_get_no_sender
     sleep(Duration::from_secs(1)).await;
     assert_eq!(scene.backend.admitted.load(SeqCst), 101);
 }
+
+/// They are never refused unchecked themselves, so they could keep streams out for as long as they went on.
+#[tokio::test(start_paused = true)]
+async fn single_requests_that_are_busy_keep_no_stream_from_the_machine() {
+    let scene = Scene::new().await;
+    let transfer = scene.test.transfer(0, 1, 1, 0, 9);
+    *scene.backend.hot.lock() = Some(transfer.payment.sender);
+    for _ in 0..40 {
+        let answer = scene.ask(Asker::default(), "/v1/transfers", Some(to_json(&transfer))).await;
+        assert_eq!(answer.status(), 429);
+    }
+    let line = tidewater_api::transfer_lines(&[transfer], false);
+    whole(scene.ask(Asker::default(), "/v1/transfers/stream", Some(line.into())).await).await;
+    assert_eq!(scene.backend.admitted.load(SeqCst), 41);
+}

@@ -29,8 +29,7 @@ pub(super) struct Answers {
 }
 
 impl Answers {
-    pub(super) fn on_taken(&mut self, now: Time, forwarder: ValidatorId, number: u32) {
-        let line = (forwarder, Traffic::of(number));
+    pub(super) fn on_taken(&mut self, now: Time, line: Line, number: u32) {
         let Account { taken, is_owed } = self.accounts.entry(line).or_default();
         taken.insert(number..=number);
         if let Some(oldest) = taken.first().filter(|_| taken.len() > RUNS_PER_MESSAGE) {
@@ -62,7 +61,7 @@ mod tests {
     #[test]
     fn a_flood_gets_one_answer_of_one_datagram() {
         let mut answers = Answers::default();
-        (0..100_000).for_each(|number| answers.on_taken(Time::ZERO, 1, 2 * number));
+        (0..100_000).for_each(|number| answers.on_taken(Time::ZERO, (1, Traffic::Ordinary), 2 * number));
         assert_eq!(answers.poll(Time::ZERO), None);
         let sizes =
             std::iter::from_fn(|| answers.poll(Time::ZERO + GAP_PER_FORWARDER)).map(|(_, runs)| runs.len());
@@ -72,7 +71,7 @@ mod tests {
     #[test]
     fn the_more_forwarders_there_are_the_longer_each_waits() {
         let mut answers = Answers::default();
-        (0..1200).for_each(|forwarder| answers.on_taken(Time::ZERO, forwarder, 1));
+        (0..1200).for_each(|forwarder| answers.on_taken(Time::ZERO, (forwarder, Traffic::Ordinary), 1));
         assert_eq!(std::iter::from_fn(|| answers.poll(Time::from_millis(100))).count(), 800);
     }
 
@@ -80,7 +79,7 @@ mod tests {
     fn an_answer_repeats_the_earlier_ones() {
         let mut answers = Answers::default();
         let mut answer = |number| {
-            answers.on_taken(Time::ZERO, 1, number);
+            answers.on_taken(Time::ZERO, (1, Traffic::Ordinary), number);
             answers.poll(Time::ZERO + GAP_PER_FORWARDER).unwrap().1
         };
         assert_eq!([7, 9, 8].map(&mut answer), [vec![7..=7], vec![7..=7, 9..=9], vec![7..=9]]);

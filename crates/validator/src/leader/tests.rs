@@ -315,3 +315,41 @@ fn halves_that_were_sent_before_a_stall_are_proposed_again_with_a_true_aggregate
     first.0.cx.now += first.0.cx.timing.slot + first.0.cx.timing.standstill;
     assert_eq!(first.poll(Some(1)).unwrap().batch.transfers(), halved);
 }
+
+#[test]
+fn what_comes_after_our_last_block_goes_straight_to_the_next_leader() {
+    let mut first = First::new(0);
+    first.0.cx.tuning.skip_ahead = false;
+    let (me, next) = (first.0.cx.me, first.0.cx.leader(Window(2)));
+    assert_ne!(me, next);
+    let passed = [1, 2, 3, 4].map(|reference| {
+        first.next_block(Some(1)).unwrap();
+        let First(bench, ours) = &mut first;
+        let transfer = bench.test.transfer(0, 1, 1, reference, 9);
+        ours.intake.set_block_limit(DEFAULT_BLOCK_LIMIT);
+        ours.intake.push(Forwarded { forwarder: me, id: transfer.id(&bench.cx.chain.id()), transfer });
+        ours.pass_on(&mut bench.cx, view!(bench));
+        let forward = [Message::Forward { number: 0, transfers: vec![transfer] }];
+        bench.commands().iter().any(|it| {
+            matches!(it, crate::Command::Send { to, messages, .. } if to.as_slice() == [next] && *messages == forward)
+        })
+    });
+    assert_eq!(passed, [false, false, false, true]);
+}
+
+#[test]
+fn no_number_of_an_older_forwarder_marks_a_pile() {
+    let First(bench, ours) = &mut First::new(0);
+    let [old, new] = [1, 2].map(|it| (bench.cx.me + it) % 5);
+    bench.cx.old_links = [old].into_iter().collect();
+    ours.expect_transfers(&bench.cx, view!(bench));
+    let (number, transfer) = (Traffic::Pile.number(7), bench.test.transfer(0, 1, 1, 0, 9));
+    let taken_as = [old, new].map(|from| {
+        ours.on_forward(&bench.cx, from, number, vec![transfer]);
+        bench.wait(Duration::from_millis(10));
+        let (_, checked_as) = ours.intake.poll_job(bench.cx.now, DEFAULT_BLOCK_LIMIT).unwrap();
+        assert_eq!(ours.answers.poll(bench.cx.now), Some(((from, checked_as), vec![number..=number])));
+        checked_as
+    });
+    assert_eq!(taken_as, [Traffic::Ordinary, Traffic::Pile]);
+}
