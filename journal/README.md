@@ -179,6 +179,7 @@ A page called *attacked* tells of an attempt to break a design, and is listed af
 
 - [Nobody spends another's share](shares.md): fairness under junk transfers
 - [A sender's flood delays only that sender](hot-senders.md): piles, and a `busy` that takes no check
+- [Forwarding and admission, attacked](admission-attacked.md): floods, forgers, a stall and a pool of two releases
 - [Binary lines and short paths](compact-stream.md): a cheaper stream of transfers
 - [Memory under floods, and in a long stall](floods.md): every queue, measured
 - [Five misses that looked like one](starved-merchants.md): heights spent on nothing, a liar that keeps a client, and why the schedule stays
