@@ -133,6 +133,23 @@ fn slices_of_a_notarized_slot_are_not_checked_and_make_only_the_notarized_block(
     }
 }
 
+/// While slices pass for arrived, their slot's block is not fetched.
+#[test]
+fn unchecked_slices_of_a_rival_do_not_pass_for_the_notarized_block() {
+    for is_notarized_first in [true, false] {
+        let mut it = Receiver { is_slow: true, ..Receiver::under(3) };
+        let notarize = |it: &mut Receiver| {
+            let claim = Claim::Notar(BlockId { slot: SLOT, hash: Hash::ZERO });
+            it.bench.blocks.executor.on_certified(&mut it.bench.cx, claim);
+            it.incoming.on_notarized(&mut it.bench.cx, SLOT);
+        };
+        is_notarized_first.then(|| notarize(&mut it));
+        assert!(it.take_halves(&it.payments(3)).is_none());
+        notarize(&mut it);
+        assert!(it.advance().is_none() && !it.incoming.has_arrived(&it.bench.cx, SLOT));
+    }
+}
+
 #[test]
 fn the_block_is_what_succeeds_on_the_parent_that_the_last_slice_names() {
     let mut it = Receiver::new();
