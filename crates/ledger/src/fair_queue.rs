@@ -70,6 +70,16 @@ impl<T> FairQueue<T> {
         self.pop()
     }
 
+    /// The peers that have something in it.
+    pub fn waiting(&self) -> impl Iterator<Item = ValidatorId> {
+        self.turns.iter().copied()
+    }
+
+    /// Whether `peer` is one of those.
+    pub fn has_any_of(&self, peer: ValidatorId) -> bool {
+        self.peers.get(usize::from(peer)).is_some_and(|queue| !queue.is_empty())
+    }
+
     /// How many items it holds.
     pub fn len(&self) -> usize {
         self.len

@@ -8,13 +8,14 @@ use std::time::{Duration, Instant};
 use bytes::Bytes;
 use parking_lot::Mutex;
 use tidewater_archive as archive;
-use tidewater_chain::ValidatorId;
+use tidewater_chain::{Committee, ValidatorId};
 use tidewater_ledger::FairQueue;
 use tidewater_server::Metrics;
 use tidewater_validator::{Command, Event, Message, Priority, SurplusPiece, Time, Validator};
 
 use super::mailbox::Mailbox;
 use super::surplus::Held;
+use super::unread::Unread;
 
 struct Class {
     label: &'static str,
@@ -51,13 +52,19 @@ pub(super) enum Input {
     Question(Question),
 }
 
+impl Input {
+    fn sender(&self) -> Option<ValidatorId> {
+        if let Self::Event(Event::Message { from, .. }) = self { Some(*from) } else { None }
+    }
+}
+
 struct Queues {
     /// Results of what the machine asked for. None may be lost, and it asks for a bounded amount.
     results: Vec<Event>,
     messages: [FairQueue<Message>; CLASSES.len()],
     clients: VecDeque<Input>,
-    /// Since when every turn has left pieces or forwards behind.
-    unread_since: Option<Instant>,
+    /// Of the live messages, and of the forwards.
+    unread: [Unread; 2],
 }
 
 pub(super) struct Inbox {
@@ -77,7 +84,7 @@ impl Inbox {
                 results: Vec::new(),
                 messages,
                 clients: VecDeque::new(),
-                unread_since: None,
+                unread: Default::default(),
             }),
             surplus: Mutex::default(),
             without_epochs: Mutex::default(),
@@ -167,20 +174,29 @@ impl Inbox {
 
     /// Waits until `deadline` for a turn's inputs, the most urgent first, leaving messages below `lowest` queued.
     /// Returns whether the inbox is still open.
-    pub(super) fn next_turn(&self, deadline: Instant, lowest: Priority, turn: &mut Vec<Input>) -> bool {
+    pub(super) fn next_turn(
+        &self,
+        deadline: Instant,
+        lowest: Priority,
+        roster: &Committee,
+        turn: &mut Vec<Input>,
+    ) -> bool {
         let last = if lowest == Priority::Live { FORWARDS } else { class_of(lowest) };
-        let is_open =
-            self.queues.take_until(deadline, |Queues { results, messages, clients, unread_since }| {
-                turn.extend(results.drain(..).map(Input::Event));
-                for (queue, class) in messages.iter_mut().zip(&CLASSES).take(last + 1) {
-                    let taken = iter::from_fn(|| queue.pop()).take(class.per_turn);
-                    turn.extend(taken.map(|(from, message)| Input::Event(Event::Message { from, message })));
+        let is_open = self.queues.take_until(deadline, |Queues { results, messages, clients, unread }| {
+            turn.extend(results.drain(..).map(Input::Event));
+            for (place, (queue, class)) in messages.iter_mut().zip(&CLASSES).enumerate() {
+                let (first, most) = (turn.len(), if place <= last { class.per_turn } else { 0 });
+                let taken = iter::from_fn(|| queue.pop()).take(most);
+                turn.extend(taken.map(|(from, message)| Input::Event(Event::Message { from, message })));
+                if let Some(unread) =
+                    place.checked_sub(class_of(Priority::Live)).and_then(|it| unread.get_mut(it))
+                {
+                    unread.on_turn(roster, queue, turn[first..].iter().filter_map(Input::sender));
                 }
-                turn.extend(iter::from_fn(|| clients.pop_front()).take(CLIENTS.per_turn));
-                let are_left = messages[class_of(Priority::Live)..=FORWARDS].iter().any(|it| !it.is_empty());
-                *unread_since = are_left.then(|| unread_since.unwrap_or_else(Instant::now));
-                !turn.is_empty()
-            });
+            }
+            turn.extend(iter::from_fn(|| clients.pop_front()).take(CLIENTS.per_turn));
+            !turn.is_empty()
+        });
         let surplus = std::mem::take(&mut self.surplus.lock().1);
         turn.extend((!surplus.is_empty()).then_some(Input::Event(Event::Surplus(surplus))));
         is_open
@@ -188,7 +204,8 @@ impl Inbox {
 
     /// See [`Event::Links`].
     pub(super) fn unread(&self) -> Duration {
-        self.queues.put_quietly(|queues| queues.unread_since).map_or(Duration::ZERO, |since| since.elapsed())
+        let since = self.queues.put_quietly(|queues| queues.unread.iter().filter_map(|it| it.since).min());
+        since.map_or(Duration::ZERO, |since| since.elapsed())
     }
 
     pub(super) fn close(&self) {
@@ -198,18 +215,35 @@ impl Inbox {
 
 #[cfg(test)]
 mod tests {
+    use tidewater_chain::testing::TestChain;
+
     use super::*;
 
     #[test]
     fn a_flood_of_forwards_neither_drops_nor_delays_its_senders_other_live_messages() {
         let (inbox, mut turn) = (Inbox::new(1, Arc::default()), Vec::new());
-        let transfers = vec![tidewater_chain::testing::TestChain::new(&[1]).transfer(0, 1, 1, 0, 9)];
+        let test = TestChain::new(&[1]);
+        let transfers = vec![test.transfer(0, 1, 1, 0, 9)];
         let taken = Message::Taken { numbers: vec![1..=1], queue_ms: 0 };
         inbox.deliver(vec![(0, Message::Forward { number: 1, transfers }.encode()); 20_000], |_| 0);
         inbox.deliver(vec![(0, taken.encode())], |_| 0);
-        inbox.next_turn(Instant::now(), Priority::Live, &mut turn);
+        inbox.next_turn(Instant::now(), Priority::Live, test.chain.genesis_committee(), &mut turn);
         assert!(matches!(turn[0], Input::Event(Event::Message { message: Message::Taken { .. }, .. })));
         assert_eq!(turn.len(), 1 + CLASSES[FORWARDS].per_turn);
+    }
+
+    #[test]
+    fn a_flood_by_under_a_fifth_does_not_pass_for_a_backlog_while_more_are_read_at_once() {
+        let test = TestChain::new(&[19, 20, 1, 60]);
+        let is_behind = |flooder, other| {
+            let inbox = Inbox::new(4, Arc::default());
+            let forward =
+                Message::Forward { number: 1, transfers: vec![test.transfer(0, 1, 1, 0, 9)] }.encode();
+            inbox.deliver([vec![(flooder, forward.clone()); 1_000], vec![(other, forward)]].concat(), |_| 0);
+            inbox.next_turn(Instant::now(), Priority::Live, test.chain.genesis_committee(), &mut Vec::new());
+            inbox.queues.put_quietly(|queues| queues.unread[1].since.is_some())
+        };
+        assert_eq!([is_behind(0, 3), is_behind(1, 3), is_behind(0, 2)], [false, true, true]);
     }
 
     #[test]
