@@ -27,7 +27,7 @@ The congestion window and the measure of the workers stay as the circuit breaker
 Nothing stalls there, so the ramp is idle. The share was not run alone here; among 132 its first sketch took the p99 from 1,675 to 3,047 down to 907 to 957.
 The aim was 1,400, so seed 2 misses it.
 
-**As it stands,** with the share beside half signatures and the routing around slow validators, seeds 1 and 2 have a p99 of 921 and 1,415. But the last has caught up only after 13,895, and on seed 2 not within the run's 18 s. We have not found what made that slower. So the least share was then doubled, to half of that beside full blocks, which has not been measured.
+**As it stands,** with the share beside half signatures and the routing around slow validators, seeds 1 and 2 have a p99 of 921 and 1,415. But the last has caught up only after 13,895, and on seed 2 not within the run's 18 s. We have not found what made that slower. So the least share was then doubled, to half of that beside full blocks, which [was still too little](bugs/bug-702-too-small-a-share-to-gain.md). It is now a twelfth at any load.
 
 ## Where it departs from [the sketch](patches/one-rate.patch)
 

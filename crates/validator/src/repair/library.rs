@@ -29,11 +29,6 @@ impl Library {
         self.recent.push_front(block);
     }
 
-    /// The most transfers in any of the latest final blocks.
-    pub(super) fn largest_recent(&self) -> u32 {
-        self.recent.iter().map(|block| block.header().transfers).max().unwrap_or(0)
-    }
-
     pub(super) fn ancestor(&self, id: BlockId) -> Option<Header> {
         self.ancestors.get(&id).copied()
     }
