@@ -16,7 +16,7 @@ enum Life {
 pub(crate) struct Member {
     life: Life,
     paused: bool,
-    /// It has said that it trails, and so counts as crashed.
+    /// It has said that it trails. See [`Period::excuses`].
     trails: bool,
     /// Its keys have left the committee, so it owes no answers.
     retired: bool,
@@ -32,11 +32,11 @@ impl Member {
     }
 
     pub(crate) fn is_voting(&self) -> bool {
-        matches!(self.life, Life::Voting | Life::Back) && self.is_running() && !self.trails
+        matches!(self.life, Life::Voting | Life::Back) && self.is_running()
     }
 
     pub(crate) fn is_back(&self) -> bool {
-        self.life == Life::Back && self.is_running() && !self.trails
+        self.life == Life::Back && self.is_running()
     }
 
     fn is_able(&self) -> bool {
@@ -58,9 +58,16 @@ pub(crate) struct Period {
     pub live: bool,
     /// Under 20% lies, the network is healed, and at most 20% has crashed.
     pub calm: bool,
+    /// More trail than a certificate can do without.
+    too_many_trail: bool,
 }
 
 impl Period {
+    /// Whether `validator` may be late, because it trails. It has only its own word for that, so nobody else is excused by it.
+    pub(crate) fn excuses(&self, validator: usize) -> bool {
+        self.members[validator].trails && !self.too_many_trail
+    }
+
     /// Applies a line of the log, and says whether it changed anything.
     fn apply(&mut self, at_us: u64, line: &Line, record: &Record) -> bool {
         let mut change = |ids: &[usize], edit: &dyn Fn(&mut Member)| {
@@ -144,7 +151,8 @@ impl Period {
         let sound = !self.disturbed && !committee.reaches(committee.stake_of(|id| !record.is_honest(id)), 20);
         let live = sound && committee.exceeds(honest(Member::is_able), 60);
         let calm = sound && !committee.exceeds(honest(|member| !member.is_voting()), 20);
-        Period { from_us, live, calm, ..self.clone() }
+        let too_many_trail = committee.exceeds(honest(|member| member.trails), 40);
+        Period { from_us, live, calm, too_many_trail, ..self.clone() }
     }
 }
 

@@ -134,6 +134,7 @@ mod tests {
             traces: vec![trace; 3],
             load: 0..300,
             outages: Vec::new(),
+            spared: Vec::new(),
         };
         spared(&plan, &history, 100, &fault)
     }

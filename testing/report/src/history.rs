@@ -24,8 +24,10 @@ pub(super) struct History {
     /// Each validator's trace.
     pub(super) traces: Vec<Vec<(Micros, Mark)>>,
     pub(super) load: Range<Micros>,
-    /// For each validator, when it was dead, paused, back but not yet voting, trailing, or outside the committee.
+    /// For each validator, when it was dead, paused, back but not yet voting, or outside the committee.
     pub(super) outages: Vec<Vec<Range<Micros>>>,
+    /// For each, when it trailed while a certificate could do without all who did. That excuses nobody else.
+    pub(super) spared: Vec<Vec<Range<Micros>>>,
     /// When each boundary block was first seen to be final.
     pub(super) boundaries_us: Vec<Micros>,
 }
@@ -54,15 +56,15 @@ impl History {
         };
         let boundaries_us =
             chain.epochs().skip(1).map_while(|epoch| reached_us(epoch.first_height - 1)).collect();
-        let mut history =
-            Self { lines, boundaries_us, traces: traces.collect::<Result<_>>()?, load, outages: Vec::new() };
+        let (traces, outages, spared) = (traces.collect::<Result<_>>()?, Vec::new(), Vec::new());
+        let mut history = Self { lines, boundaries_us, traces, load, outages, spared };
         history.outages = plan
             .ids()
             .into_par_iter()
-            .map(|id| {
-                [history.find_outages(id), history.trailed(id), history.out_of_office(plan, id)].concat()
-            })
+            .map(|id| [history.find_outages(id), history.out_of_office(plan, id)].concat())
             .collect();
+        let trailed: Vec<_> = plan.ids().into_par_iter().map(|id| history.trailed(id)).collect();
+        history.spared = while_few(&trailed, |id, at_us| plan.stake_in(history.epoch_at(at_us), id));
         Ok(history)
     }
 
@@ -156,7 +158,8 @@ impl History {
             self.outages.iter().flatten().flat_map(|it| [it.start, it.end]).chain(self.boundaries_us.clone()),
         );
         let mut excused = spans(moments.into_iter().map(|at_us| {
-            let down = plan.ids().filter(|&id| plan.is_honest(id) && !self.was_up(id, &(at_us..at_us)));
+            let is_down = |id| self.outages[usize::from(id)].iter().any(|it| it.contains(&at_us));
+            let down = plan.ids().filter(|&id| plan.is_honest(id) && is_down(id));
             (at_us, down.map(|id| plan.stake_in(self.epoch_at(at_us), id)).sum::<u64>() * 5 > TOTAL_STAKE)
         }));
         excused.extend(self.disturbances());
@@ -187,12 +190,32 @@ impl History {
             .any(|cut| cut.start <= during.end && during.start < cut.end)
     }
 
-    /// Whether the validator was running and voting throughout.
-    pub(super) fn was_up(&self, id: ValidatorId, during: &Range<Micros>) -> bool {
-        self.outages[usize::from(id)]
-            .iter()
-            .all(|outage| outage.end <= during.start || during.end < outage.start)
+    /// When the validator owed nothing in time.
+    pub(super) fn absences(&self, id: ValidatorId) -> impl Iterator<Item = &Range<Micros>> {
+        [&self.outages, &self.spared].into_iter().filter_map(move |all| all.get(usize::from(id))).flatten()
     }
+
+    /// Whether the validator was running, voting and keeping up throughout.
+    pub(super) fn was_up(&self, id: ValidatorId, during: &Range<Micros>) -> bool {
+        self.absences(id).all(|outage| outage.end <= during.start || during.end < outage.start)
+    }
+}
+
+/// The parts of the times when each has `trailed` in which no more than two fifths of the `stake` did.
+fn while_few(
+    trailed: &[Vec<Range<Micros>>],
+    stake: impl Fn(ValidatorId, Micros) -> u64,
+) -> Vec<Vec<Range<Micros>>> {
+    let trails = |own: &[Range<Micros>], at_us| own.iter().any(|it| it.contains(&at_us));
+    let moments = BTreeSet::from_iter(trailed.iter().flatten().flat_map(|it| [it.start, it.end]));
+    let are_few = Vec::from_iter(moments.into_iter().map(|at_us| {
+        let trailing = (0..).zip(trailed).filter(|(_, own)| trails(own, at_us));
+        (at_us, trailing.map(|(id, _)| stake(id, at_us)).sum::<u64>() * 5 <= TOTAL_STAKE * 2)
+    }));
+    trailed
+        .iter()
+        .map(|own| spans(are_few.iter().map(|&(at_us, few)| (at_us, few && trails(own, at_us)))))
+        .collect()
 }
 
 /// A change that does not verify is left to the checker.
@@ -219,4 +242,16 @@ fn spans(states: impl IntoIterator<Item = (Micros, bool)>) -> Vec<Range<Micros>>
     }
     spans.extend(since.map(|since| since..Micros::MAX));
     spans
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn nobody_is_spared_while_over_two_fifths_trail() {
+        let trailed = [10..50, 20..30].map(|span| vec![span]);
+        assert_eq!(while_few(&trailed, |_, _| TOTAL_STAKE / 5), trailed);
+        assert_eq!(while_few(&trailed, |_, _| TOTAL_STAKE / 4), [vec![10..20, 30..50], vec![]]);
+    }
 }

@@ -114,6 +114,7 @@ mod tests {
             traces: vec![trace],
             load: 0..1000,
             outages: vec![outages],
+            spared: Vec::new(),
         }
     }
 

@@ -230,7 +230,8 @@ fn slowest_views(
 ) -> [Spans; 2] {
     let mut slowest = [BTreeMap::<Slot, Micros>::new(), BTreeMap::new()];
     for watch in joined(history, watches) {
-        let excused = [excused_for_all, &history.outages[usize::from(watch.validator)]].concat();
+        let excused =
+            Vec::from_iter(excused_for_all.iter().chain(history.absences(watch.validator)).cloned());
         for (slot, start_us, ends_us) in watch.slots(timeline) {
             for (slowest, end_us) in slowest.iter_mut().zip(ends_us) {
                 if let Some(span) = unexcused(start_us.min(end_us)..end_us, &excused) {
@@ -332,6 +333,7 @@ mod tests {
             traces: Vec::new(),
             load: 0..8_000_000,
             outages: vec![vec![down]],
+            spared: Vec::new(),
         };
         let longest_ms = |after: Option<Watch>| {
             let watches: Vec<_> = [watch(0, &[(400, 1), (800, 2)], &[])].into_iter().chain(after).collect();

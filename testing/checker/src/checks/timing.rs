@@ -122,7 +122,7 @@ impl Session {
     }
 
     fn is_promised(&self, now: &Period) -> bool {
-        now.calm && now.members[self.validator].is_voting()
+        now.calm && now.members[self.validator].is_voting() && !now.excuses(self.validator)
     }
 
     /// The start and length of a wait, and of what was left of it each time that the promise came to apply again.

@@ -116,6 +116,21 @@ fn certificates_that_come_in_time_do_not_excuse_a_late_outcome() {
     breaks(&["two_seconds_final"], |run| announce_at(run, 8_001));
 }
 
+/// Validator 0 is the one that is watched.
+#[test]
+fn one_that_trails_excuses_only_itself_and_only_while_certificates_can_do_without_all_who_do() {
+    let late_beside = |run: &mut Run, trailing: &[usize]| {
+        for &id in trailing {
+            run.ask(5_000, id, "/v1/status", json!({"phase": "voting", "height": 12, "trailing": true}));
+        }
+        stall(run, 6_100..9_000);
+    };
+    let late = ["two_seconds_certified", "two_seconds_final"];
+    breaks(&[], |run| late_beside(run, &[0]));
+    breaks(&late, |run| late_beside(run, &[1, 2]));
+    breaks(&late, |run| late_beside(run, &[0, 1, 2]));
+}
+
 /// The chain goes on for 1.6 s of a partition that ends at 8.1 s, and the watched validator announces none of that.
 #[test]
 fn a_validator_that_was_cut_off_has_as_long_again_to_announce_but_not_to_hold_certificates() {

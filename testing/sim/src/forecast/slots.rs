@@ -5,6 +5,7 @@ use std::fmt;
 use std::ops::Range;
 
 use tidewater_chain::{Slot, TRANSFER_BYTES, ValidatorId, Window};
+use tidewater_scenario::stake::TOTAL_STAKE;
 
 use super::diary::{Diary, Milestones};
 use super::stage::Stage;
@@ -92,14 +93,16 @@ pub(super) fn rows(stage: &Stage, diaries: &[Diary], run: &Range<Nanos>) -> Vec<
         let after_close = |when: fn(&Milestones) -> Option<Nanos>| {
             Spread::of(seen.iter().filter_map(|it| Some(since(closed?, when(it)))))
         };
+        let start = starts.iter().copied().max().unwrap_or(0);
+        // A certificate can do without two fifths, so more than that have no excuse.
+        let trailing = stage.plan.ids().filter(|&id| diaries[usize::from(id)].trailed(start, start));
+        let are_few = stage.plan.stake_of(trailing) * 5 <= TOTAL_STAKE * 2;
+        let is_spared = |id: ValidatorId, from, to| are_few && diaries[usize::from(id)].trailed(from, to);
         let after_start = |when: fn(&Milestones) -> Option<Nanos>| {
             let all = stage.steady.iter().zip(seen.iter().zip(&starts));
-            let owing = all.filter(|&(&id, (_, &start))| {
-                !diaries[usize::from(id)].trailed(start, start + STALL_MS * MS)
-            });
+            let owing = all.filter(|&(&id, (_, &start))| !is_spared(id, start, start + STALL_MS * MS));
             Spread::of(owing.map(|(_, (it, &start))| while_whole(start, when(it)))).max
         };
-        let start = starts.iter().copied().max().unwrap_or(0);
         window_start = if Window::starts_at(slot) { start } else { window_start };
         // At one who was cut off, the slots that the others have skipped meanwhile start only after the heal.
         let first_certified = seen.iter().filter_map(|it| it.certified).min().unwrap_or(run.end);
@@ -108,7 +111,7 @@ pub(super) fn rows(stage: &Stage, diaries: &[Diary], run: &Range<Nanos>) -> Vec<
         };
         let present = diaries[usize::from(leader_id)].was_present(start)
             // It resigns during the window before.
-            && (blocks.contains_key(&slot) || !diaries[usize::from(leader_id)].trailed(window_start.saturating_sub(STALL_MS * MS), start))
+            && (blocks.contains_key(&slot) || !is_spared(leader_id, window_start.saturating_sub(STALL_MS * MS), start))
             && (blocks.contains_key(&slot) || !splits.iter().any(was_cut_off))
             && !splits.iter().any(|split| split.start <= start + SECOND && window_start < split.end);
         let row = Row {
