@@ -326,6 +326,7 @@ A page called *attacked* tells of an attempt to break a design, and is listed af
 - [Where the time goes](where-the-time-goes.md): the main job among 1,200, phase by phase, against its limit
 - [Uneven machines in a forecast](uneven-machines.md): the collapse of 0.3.0 among 1,200, and the model that shows it
 - [A slow validator should cost no more than a dead one](slow-validators.md): the causes, the remedies, and how one that trails is routed around
+- [Routing around slow validators, attacked](slow-validators-attacked.md): floods, overload, small chains, and the share for catching up
 
 ## Patches that were set aside
 
@@ -714,3 +715,7 @@ The first 47 are numbered by their harm, worst first. Those that are still open 
 - [680. Before a longer slot, a till's transfer lived for three blocks](bugs/bug-680-a-tills-three-blocks.md)
 - [681. A client keeps the waits that it began with](bugs/bug-681-a-clients-first-waits.md)
 - [711. After an overload, blocks went straight back to a size that the line does not carry](bugs/bug-711-the-first-measure-was-too-high.md)
+- [700. Unchecked slices of a rival held up the notarized block](bugs/bug-700-a-rival-holds-up-the-fetch.md)
+- [701. One peer's flood passed for a slow machine](bugs/bug-701-a-flood-passes-for-a-backlog.md)
+- [702. Those who came back could not gain on the chain](bugs/bug-702-too-small-a-share-to-gain.md)
+- [703. Validators that said they trailed switched off the checks of time](bugs/bug-703-trailing-excused-everybody.md)

@@ -129,7 +129,7 @@ Pieces 1 to 5 are in the validator, and [the manual](../docs/design/flow.md#a-va
 - **One late block discounts the report for 16 slots.** At first only trailing did. The slow then asked for blocks of 6,000, were on time with those, and took 4 s to trail. To silence it outright was [a bug](bugs/bug-710-the-late-were-not-heard.md).
 - **One late block also excuses relaying.** Slow relays' late echoes made fast leaders throttle themselves to 1,000.
 - **Strikes go up and down by one.** A probation that doubles was rejected on paper: where each block is late at a random two fifths, all would end up trailing.
-- **Signatures are skipped by every validator,** trailing or not, once the slot is notarized. No other block can stand there, so the slices make that block or none. A vote for it still rests on the others' checks, [as before](unchecked-blocks.md).
+- **Signatures are skipped by every validator,** trailing or not, once the slot is notarized. The slices make that block or none, and [a rival's are closed](bugs/bug-700-a-rival-holds-up-the-fetch.md). A vote for it still rests on the others' checks, [as before](unchecked-blocks.md).
 - **A leader gives way,** which the design lacked. See below.
 
 ### Where the tail came from

@@ -7,6 +7,7 @@
 **The cause.** The inbox counted as unread while anybody's messages were left. But peers take turns, so a flooder delays only itself. The same measure makes a withheld block count as late, against D572.
 
 **The fix.** The wait ends once those who are left hold under a fifth of the stake, and less than those whose lines have been emptied meanwhile. A fifth alone would not do, for a few validators may have all the clients.
+The same run then cut no window short, and its p99 was 2,197 ms. Why that is so high beside such a flood was not traced.
 
 **What is left.** Liars with more stake than all who forward to a leader can still make it seem behind. The forecast's inbox has no turns, and keeps the old measure.
 

@@ -14,12 +14,12 @@
 
 **The fix.** The share is a twelfth of the budget at any load, which is what 0.3.0 gave beside full blocks. A constant and the exception for snapshots go.
 
-These forecasts ran on the old program, with its budget set so as to give each share. Each has one seed.
+These forecasts ran on the old program, with its budget set so as to give each share. The first two rows have two seeds, and the last has one.
 
 | | a twenty-fourth | a twelfth |
 |---|---|---|
-| 60 validators at 12,000 a second, a fifth away for 12 s: the p99 | 933 ms | 947 ms |
-| and when the last had caught up | 5.4 s | 3.5 s |
+| 60 validators at 12,000 a second, a fifth away for 12 s: the p99 | 933 and 1,415 ms | 947 and 1,415 ms |
+| and when the last had caught up | 5.4 and 5.4 s | 3.5 and 3.3 s |
 | `forecast-long-absence`: how many of seven had caught up after 47 s | none | one |
 
 **What is left.** That last case needs about 85 s, where 0.3.0 would need 21. Keeping live slices for longer would mend it without a larger share.
