@@ -14,6 +14,7 @@ Nodes were killed one at a time or all at once, paused, and started with empty d
 | begun by 0.3.0, both releases mixed, upgraded in turn, moved to protocol 3 | 33,040 | 13,933 | 43 of protocol 2, and 9 of 3 | 2,298 |
 | the same, with another seed | 96,823 | 42,726 | 51 of protocol 2, and 24 of 3 | 5,866 |
 | protocol 3 from the start | 25,891 | 10,788 | 65 | 1,851 |
+| the same, with another seed | 64,853 | 27,734 | 61 | 3,984 |
 
 Every receipt and every proven balance agreed with it. `genesis --protocol 2` wrote the same two files as 0.3.0.
 
@@ -23,6 +24,7 @@ Every transfer opened an account, and the checker found no wrong answer in any r
 
 - Three changes of committee, fee and slot time, with restarts at the boundaries: all promises held, with six joins.
 - 19% equivocating, with a pause, a partition and empty disks: all was paid at 400 a second, though slots took over 2 s. At 2,500 the validators got 0.07 cores each, and the chain hardly moved.
+  At 1,000 nothing was final for 20 s, and 1,675 transfers expired. Side by side on that seed, this program then left 17,956 unpaid, with a stall of 11 s, and the older one 21,957. So we blame the machine, which is not proven.
 - A million accounts and a liar that serves false snapshots: an empty disk joined when snapshots were 19 s apart. At 10 s it finished none in time and fetched blocks, and with a second validator rolled back
   2,787 transfers went unanswered. That run had no control. The run with the join stalled for 15 s before its fault, and the older program, run beside it, for 9 s at the same instant.
 
