@@ -12,6 +12,21 @@
 The second was starved: even `calm` had a p99 of 1.1 s. We ran four of its scenarios on 37e1d1fa beside it, and took a slow drain in two for a regression. With the cores swapped both builds showed it, and it is [bug 390](bugs/bug-390-hiccups-keep-blocks-small.md).
 `floods` passed its limit for memory there and in the audit, by 0.6 and 1.0 MB. It had held on fb94e72a, so a small regression is not ruled out.
 
+## The audit's runs
+
+All 68 scenarios ran once, in a release build without link-time optimisation, with the proxy's test and `chaos` on the fresh seeds 482958, 590206 and 906158. They took 18 minutes, and offered 7.7 million transfers.
+`chaos` then ran on 428127, 253234, 469274, 618739 and 309074, in which transfers had once expired, and on the fresh seeds 291622, 541501, 584005, 744420 and 819291.
+The machine was virtual, with 32 cores of a Xeon at 2.8 GHz. Its host took 8% of the processor time, and the end of `./test` shared the first three minutes.
+
+## Further checks
+
+| check | result |
+|---|---|
+| A model's own record of real processes, against [all 430 promises](../promises/FURTHER.md), on `90471277` | 375 held in the cases that it tried, 13 broke, and 42 had no verdict. D11, D66, D293 and D409 have had fixes since |
+| 115 reproductions of the bugs of 0.2.0, each with its control, on `c2680c01` | All pass, with their data in memory. 22 had to be adapted, most to `pay --id` |
+| Fresh simulator seeds with changes of committee, on earlier builds | About 8,600. Two of the last 5,850 failed, both by [a fault of the oracle](bugs/bug-388-old-block-unavailable.md). **The 100,000 that we aim for were not run** |
+| The main job, beside 0.2.0 | [No cost beyond the spread of three runs](cost-of-the-fixes.md) |
+
 ## Three verdicts
 
 The model that had led the fixes read these records. Nobody changed the judge, or ran them again.
