@@ -55,3 +55,8 @@ The limit is `tools/floor.py`: light in the profile's wires, two hops of relayin
 - **A snapshot doubles the work of all at once.** The mean validator went from 0.45 cores to 1.04 for three seconds, and stayed near 0.62 to the end.
 
 We lost this run's profiles, by freeing the machines too soon. In the rehearsal's, waking other threads seemed to take a fifth of one machine's busy time, and fresh pages a twentieth.
+
+## A rehearsal among 150
+
+These questions were written beforehand. One machine has no stolen time of its own making, and cannot carry this load among 150, which are about the fewest that take the paths of 1,200.
+Do trailing, half signatures and the flat ledger work together on uneven hosts, beside 0.3.0? Do they at 200 ms, and at 84,000 a second?
