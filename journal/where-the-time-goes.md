@@ -60,3 +60,5 @@ We lost this run's profiles, by freeing the machines too soon. In the rehearsal'
 
 These questions were written beforehand. One machine has no stolen time of its own making, and cannot carry this load among 150, which are about the fewest that take the paths of 1,200.
 Do trailing, half signatures and the flat ledger work together on uneven hosts, beside 0.3.0? Do they at 200 ms, and at 84,000 a second?
+
+The new build was worse than 0.3.0 there, so a second start asks which change costs what. Each is switched off by itself, with the same leaders on the same hosts.
