@@ -56,9 +56,56 @@ The limit is `tools/floor.py`: light in the profile's wires, two hops of relayin
 
 We lost this run's profiles, by freeing the machines too soon. In the rehearsal's, waking other threads seemed to take a fifth of one machine's busy time, and fresh pages a twentieth.
 
-## A rehearsal among 150
+## Among 150, after routing around the slow
 
 These questions were written beforehand. One machine has no stolen time of its own making, and cannot carry this load among 150, which are about the fewest that take the paths of 1,200.
-Do trailing, half signatures and the flat ledger work together on uneven hosts, beside 0.3.0? Do they at 200 ms, and at 84,000 a second?
+Do trailing, half signatures and the flat ledger work together on uneven hosts, beside 0.3.0? Do they at 200 ms, and at 84,000 a second? The first start found the new build worse, so a second asked which change costs what.
 
-The new build was worse than 0.3.0 there, so a second start asks which change costs what. Each is switched off by itself, with the same leaders on the same hosts.
+Thirty machines held five validators each, at 48,000 a second. Each row is one run of 28 to 40 s, in this order. The hosts' stolen time changed from run to run, and 0.3.0 draws other leaders. A star marks a late generator, and so void times. No answer was wrong.
+
+| build | stolen: median; ninth tenth | p50 / p99 | cores | datagrams a transfer | what else |
+|---|---|---|---|---|---|
+| `b15f308e` | 15; 40% | 690 / **1,361** | 0.61 | 0.107 | |
+| at 200 ms | | 558 / 1,141 | 0.63 | 0.124 | |
+| at 84,000/s, with blocks of 45,000 | 14; 30% | **4,084 / 13,376\*** | 0.76 | | it carried 52,235 a second |
+| 0.3.0 | 11; 33% | 625 / 936 | 0.60 | 0.131 | |
+| **the second start:** `4ddb3bc3`, with clients that race only after 1.5 s | 17; 28% | 1,106 / **7,964\*** | 0.57 | 0.109 | a window was skipped |
+| that with the race at 900 ms | 16; 32% | 643 / 954 | 0.54 | 0.105 | |
+| with whole signatures | 10; 42% | 2,004 / **10,042** | 0.59 | 0.183 | three windows were, and a promise broke |
+| with an allocator that keeps its memory | 9; 43% | 659 / 1,233 | 0.53 | 0.107 | |
+| with checkers at the usual priority | 11; 35% | 653 / 1,094 | 0.53 | 0.107 | |
+| with slices of 85 pieces | 16; 48% | 672 / 1,174 | 0.54 | 0.105 | |
+| 0.3.0 | 13; 36% | 647 / 1,209 | 0.56 | 0.133 | |
+| with larger jobs at the leader, no filling and no passing on | 11; 51% | 780 / **3,998\*** | 0.54 | 0.117 | a window was skipped |
+| with blocks of 45,000 | 14; 42% | 660 / 1,033 | 0.52 | 0.104 | |
+| as the first | 8; 48% | 656 / 1,406 | 0.50 | 0.104 | a leader gave way |
+
+**Among 150 the new build is no faster than 0.3.0.** It takes a fifth fewer datagrams, and perhaps a twentieth less processor. Its forwarding takes 10 to 25 ms longer, and we did not find why. None of the switches shows above the noise, **for one thing decides each run: whether a starved host's turn to lead goes wrong.**
+
+That went so in the worst of them:
+
+1. The leader's host lost two fifths of its time, but it executed others' blocks before they were notarized, so it did not trail. Leading takes about three times the work of following.
+2. Its machine dropped some pieces, and it dealt twelve slices again. The window was skipped.
+3. In the next second 29 of the 30 machines dropped 500 to 10,000 datagrams. We think that its pieces left in one heap when the host came back.
+4. So 144 validators found a late block and loss together, and cut the capacity. The next blocks held 801, 1,944 and 14,304, and grew by 3% each. A backlog of 1.6 s took twenty seconds to clear.
+
+**A leader can know beforehand.** Of 52 leaders, the 34 whose core thread had waited for a core for under 17% of the two seconds before their turn dealt 20 slices again between them, and none failed. The other 18 dealt 101 again, and had the one skip and the one window that was cut short.
+
+[`starved-leaders-resign`](patches/starved-leaders-resign.patch) has two switches. With `X_STARVED=20`, a leader resigns ahead of time if that share is 20% or more. With `X_LEAN=1`, one episode of congestion only brakes, slow near relays do not have a slice dealt again, and a block that waits for its parent doubles no slices.
+
+| switches, on another seed | p50 / p99 | slots resigned or skipped |
+|---|---|---|
+| none | 643 / 995; 640 / **1,838** | 0; 4% |
+| lean | 630 / 987 | 0 |
+| lean, and 20% | 610 / 966; 651 / 996\* | 14; 24% |
+| lean, and 14% | 682 / **1,670** | 42% |
+
+That is too few runs to call a gain, and too low a threshold harms. It is a sketch: the simulator has no such signal, the promises do not excuse such a leader, and nobody has attacked it.
+
+## After, among 1,200
+
+These questions were written beforehand. Datagrams and snapshots bind only at this size.
+
+1. What do the first table's figures become, with 0.3.0 beside them on the same hosts?
+2. Does the patch shorten the tail?
+3. Do slots of 200 ms now carry the load, and does a fifth that dies come back within 20 s?
