@@ -48,3 +48,5 @@ One run each, in a debug build on a crowded machine.
 | Four changes, with restarts at the boundaries and a censor. Seed 67003 | **It failed** the limits of time, left transfers unanswered, and missed its last change. A sampled core thread waited for a processor 36 to 93% of the time. The checker found no wrong answer and no lost block, but lacked two audits |
 
 Two more runs were void, for the same crowding. Bug 670 was shown only in the crate's tests.
+
+**A second reader found the oracle looser in one respect, which is not mended.** It allows a drop under 80% after 60 s of silence, where the product waits for `long_absence()`. So it would pass an excuse that came too early.

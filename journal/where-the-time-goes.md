@@ -109,3 +109,54 @@ These questions were written beforehand. Datagrams and snapshots bind only at th
 1. What do the first table's figures become, with 0.3.0 beside them on the same hosts?
 2. Does the patch shorten the tail?
 3. Do slots of 200 ms now carry the load, and does a fifth that dies come back within 20 s?
+
+240 other machines with AVX-512 ran [these](../reports/1200-phases) in this order, once each, at 48,000 a second. The build is `dd4bef6b` with the patch compiled in and switched off, unless a row says otherwise. The load's five hosts were the less robbed of two in each region, and no generator ran late. No answer was wrong, and none was missing.
+
+| run | stolen: median; ninth tenth | p50 / p99 | slowest outcome | slots skipped | cores | datagrams a transfer | sent again |
+|---|---|---|---|---|---|---|---|
+| **`fleet-steady` for 40 s** | 9; 30% | **759 / 1,353** | 1,764 | none | 0.52 | 0.108 | 9% |
+| the same on 0.3.0, with its own lab | 7; 31% | 884 / 3,008 | **18,238** | 5% | 0.54 | 0.152 | 23% |
+| the same with both of the patch's switches | 8; 37% | 703 / 1,569 | 1,162 | 17%, with the resigned | 0.43 | 0.108 | 12% |
+| slots of 200 ms for 30 s, among a million accounts | 7; 30% | 699 / 1,876 | 970 | 0.7% | 0.42 | 0.131 | 31% |
+| a fifth dies for 12 s of 42, among a million; the last votes after **40 s** | 6; 29% | 811 / 2,001 | 1,215 | none | 0.41 | 0.123 | 12% |
+
+**These do not compare as cleanly as they look.** 0.3.0 drew other leaders, and its clients race only after 1.5 s. The new lab does not time a validator while it trails, and 25 did. Among 150, one build's p99 ranged from 1 to 8 s.
+The patch's run started sooner, and so had no snapshot, which explains its cores and probably its median. Its tail is all in the load's first four seconds, before anyone knew that it was starved. After those its median second had a p99 of about 1,000, against about 1,150 without it. So the second question is open.
+
+| the first run | the limit | half | nine tenths | the last | the long tail |
+|---|---|---|---|---|---|
+| **A transfer's wait,** typical and at the p99 | **450; 730** | **759** | | **1,353** | |
+| From a typical block's close: it is held | about 108 | 187 | 225 | 1,281 | 1,056 |
+| it is checked and executed | 2 more | 205 | 264 | 1,485 | 1,221 |
+| the vote is synced and sent | | 214 | 281 | 1,515 | 1,234 |
+| it is final | 180; 295 at the p99 | 383 | 417 | 1,543 | 1,126 |
+| The same in the worst block | | 513 | 572 | 4,564 | 3,992 |
+
+**The typical wait is 1.7 times the limit, and the p99 1.9 times.** A block's own way to finality is still 2.1 times.
+
+| what a validator did from the close to finality | the first nine tenths | the last tenth |
+|---|---|---|
+| waited for pieces | 187 (49%) | 242 |
+| computed: checking and executing, with the wait for a core | 23 (6%) | 50 |
+| was on disk: a sync | 2 (0.5%) | 6 |
+| waited for the witnesses' words, and signed | 11 (3%) | 7 |
+| waited for votes | 157 (41%) | 139 |
+| **all the while, in cores:** computing; sending and receiving; writing | 0.41; 0.08; 0.03 | 0.59 in all |
+| threads that could have run, and had no core | 0.60 | 1.76 |
+| its machine: busy; of that, stolen | 59; 10% | 78; 32% |
+| its machine's dropped datagrams a second | 36 | 298 |
+
+| a transfer's stages | submitting | holding | forwarding | until the close | distribution | checking | syncing | voting | reply |
+|---|---|---|---|---|---|---|---|---|---|
+| the median | 18 | 4 | 104 | 211 | 184 | 13 | 8 | 161 | 25 |
+| the slowest 1% | 366 | 35 | 304 | 328 | 208 | 37 | 13 | 155 | 46 |
+
+The last were again last for their slower machines.
+
+## What stands in the way
+
+1. **Starved leaders, with only a quarter to spare.** Four of the five seconds with a p99 over 1,450 follow a block of 9,000 to 15,000. Resigning ahead of time is the lead, with a signal that works before the load comes. So is a larger limit.
+2. **Distribution takes 80 ms over its limit,** where 150 validators take 20. A fifth of the datagrams went without shortening it, though the runs with no snapshot at 400 ms had 146. On one machine the tunnel and its helpers took 1.8 cores, and the five validators 2.2.
+3. **The first snapshot of ten million accounts** still takes 0.09 cores over the run. From its start the mean validator took 0.6 cores, and before it 0.43. A profile shows it reading rows and sorting addresses.
+4. **Short slots do not pay here.** They have as much distribution and voting, a fifth more datagrams, and twice as many changes of leader. Their calmest seconds had about 540 / 800.
+5. **A return is slow.** A fifth's death cost three seconds with a p99 of 2.6 s, and the last took 40 s to vote. That build had the smaller share for catching up, which [has since been raised](bugs/bug-702-too-small-a-share-to-gain.md).

@@ -187,10 +187,9 @@ impl Stream {
     /// Sends what the socket will take of the last chunk, and of the `next` ones, in so many `tries`.
     fn push(&mut self, tries: usize, mut next: impl FnMut() -> Bytes) -> io::Result<()> {
         let mut socket = match self.socket.take().map_or_else(|| self.open(), Ok) {
-            // The scenario may have killed the victim.
-            Err(error) if matches!(error.kind(), ErrorKind::TimedOut | ErrorKind::ConnectionRefused) => {
-                return Ok(());
-            }
+            Err(error) if error.kind() == ErrorKind::TimedOut => return Ok(()),
+            // The scenario may have killed the victim since.
+            Err(error) if error.kind() == ErrorKind::ConnectionRefused && self.sent > 0 => return Ok(()),
             // A flood that is short of files or ports must not pass for the real thing.
             socket => socket?,
         };
