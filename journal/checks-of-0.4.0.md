@@ -56,3 +56,21 @@ We put the same records to the whole judge, as a hint and no verdict. It named o
 | A devnet's anchors, b94dfba5 | As strict. Two tests assert the loss that they used to cause. `streams.rs` gains the `confirm` that the changelog asks for |
 | Link version 6, c9285019 | As strict |
 | Paths in the lab's checker, 9e013c7d | Stricter |
+
+## After slow validators, half signatures, the flat ledger and fixed shards
+
+These ran on a debug build of `91ff9723`, and were started by the model that led the work. **They are a partial check.**
+
+Twelve scenarios were judged for safety only. By our mistake most shared three cores. Seven could be judged: `calm`, `changes`, `boundary-partitions`, `archive`, `cut-off`, `backups` and `burst`. In them 42 promises held, and none broke.
+`boundary-kills`, `everyday` and two seeds of `chaos` starved or did not end. In `disks-in-turn` all were paid and the lab fetched and replayed 663 blocks, but no client's file had 1,743 of their transfers, so the judge refused the record. We have not found why. All five must be run again.
+
+Of 1,600 fresh seeds under protocol 3, none failed for safety. Seven of the 600 with changes of committee failed otherwise:
+
+| seeds | failure | on `b6936e42` |
+|---|---|---|
+| 3003770226, 3008770009, 3008770076 | a validator stays in an old epoch | the same |
+| 3003770030, 3003770264 | the same | passes; fails otherwise |
+| 4003770031 | an epoch does not end | that range is new |
+| 4003770030 | an honest leader is skipped | that range is new |
+
+Of the 300 seeds from 3003770000, four failed on `b6936e42` and three do now. None has been traced.

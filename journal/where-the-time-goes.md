@@ -84,7 +84,7 @@ Thirty machines held five validators each, at 48,000 a second. Each row is one r
 
 That went so in the worst of them:
 
-1. The leader's host lost two fifths of its time, but it executed others' blocks before they were notarized, so it did not trail. Leading takes about three times the work of following.
+1. The leader's host lost two fifths of its time, but it executed others' blocks before they were notarized, so it did not trail. Leading more than doubles the core thread's work, and adds the intake's.
 2. Its machine dropped some pieces, and it dealt twelve slices again. The window was skipped.
 3. In the next second 29 of the 30 machines dropped 500 to 10,000 datagrams. We think that its pieces left in one heap when the host came back.
 4. So 144 validators found a late block and loss together, and cut the capacity. The next blocks held 801, 1,944 and 14,304, and grew by 3% each. A backlog of 1.6 s took twenty seconds to clear.
@@ -156,7 +156,7 @@ The last were again last for their slower machines.
 ## What stands in the way
 
 1. **Starved leaders, with only a quarter to spare.** Four of the five seconds with a p99 over 1,450 follow a block of 9,000 to 15,000. Resigning ahead of time is the lead, with a signal that works before the load comes. So is a larger limit.
-2. **Distribution takes 80 ms over its limit,** where 150 validators take 20. A fifth of the datagrams went without shortening it, though the runs with no snapshot at 400 ms had 146. On one machine the tunnel and its helpers took 1.8 cores, and the five validators 2.2.
+2. **Distribution takes 80 ms over its limit,** where 150 validators take 20. A quarter of the datagrams went without shortening it, though the runs with no snapshot at 400 ms had 146. On one machine the tunnel and its helpers took 1.8 cores, and the five validators 2.2.
 3. **The first snapshot of ten million accounts** still takes 0.09 cores over the run. From its start the mean validator took 0.6 cores, and before it 0.43. A profile shows it reading rows and sorting addresses.
 4. **Short slots do not pay here.** They have as much distribution and voting, a fifth more datagrams, and twice as many changes of leader. Their calmest seconds had about 540 / 800.
 5. **A return is slow.** A fifth's death cost three seconds with a p99 of 2.6 s, and the last took 40 s to vote. That build had the smaller share for catching up, which [has since been raised](bugs/bug-702-too-small-a-share-to-gain.md).
