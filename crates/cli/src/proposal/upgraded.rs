@@ -2,6 +2,7 @@
 //! approval shows nothing, for another program may have made that.
 
 use std::collections::HashMap;
+use std::time::{Duration, Instant};
 
 use anyhow::{Result, ensure};
 use futures_util::future::join_all;
@@ -12,7 +13,21 @@ use tidewater_net::Versions;
 use crate::members;
 use crate::output::list;
 
+/// A member that has just restarted votes once 60% has answered it. The rest show its former link until their handshakes end.
+const RELINKING: Duration = Duration::from_secs(5);
+const LOOK_INTERVAL: Duration = Duration::from_millis(250);
+
 pub(super) async fn check(chain: &Chain, preview: &Preview, nodes: &[Endpoint]) -> Result<()> {
+    let deadline = Instant::now() + RELINKING;
+    loop {
+        match look(chain, preview, nodes).await {
+            Err(_) if Instant::now() < deadline => tokio::time::sleep(LOOK_INTERVAL).await,
+            outcome => return outcome,
+        }
+    }
+}
+
+async fn look(chain: &Chain, preview: &Preview, nodes: &[Endpoint]) -> Result<()> {
     let Preview { present, coming, rules: Rules { protocol, .. }, .. } = preview;
     // Keys that have only ever been members under this protocol were started by a release that knows it.
     let older = chain.epochs().take_while(|epoch| epoch.rules.protocol < *protocol);
