@@ -235,6 +235,8 @@ A page called *attacked* tells of an attempt to break a design, and is listed af
 - [Whose answers set a fence](who-sets-the-fence.md): a fork, and its cure
 - [Restored backups](restored-backups.md): two more forks, 80% of answers, and the operator's word; partly *replaced*
 - [One anchor, in one place](one-anchor.md): `/run/tidewater`, no signature without its lock, and how local chains do without root
+- [An anchor on the data's own disk](an-anchor-on-the-disk.md): a serial number in the seal, and who would resume after a power cut
+- [A succession by hand](succession.md): going on after over 40% is lost
 - [The one anchor, attacked](one-anchor-attacked.md): the forks that a second model found, the note that came back, and what stays open
 - [The anchor's tally](the-anchors-tally.md): one invariant for restores, kills and power cuts, and what it costs on a device
 - [Answers after everyone has lost power](receipts-and-power-cuts.md): why no answer trails a receipt

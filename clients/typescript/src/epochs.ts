@@ -29,6 +29,16 @@ function certificatesOf({ certificates }: Claimed): Claimed["certificates"] {
 function checkAnnouncement(chain: Chain, { change, block }: EpochChangeProof, id: Hash, isTrusted: boolean): void {
   const rule = (holds: unknown) => ensure(holds, "WrongBlock", "the block does not announce that epoch change");
   const isBefore = ({ slot }: Header) => epochOf(slot) + 1 === change.epoch;
+  if ("succession" in block) {
+    const header = block.succession;
+    rule(kindOf(header) === "ordinary" && change.succeeds === chain.blockId(header).hash && !change.history);
+    rule(header.height === change.boundary_height && isBefore(header));
+    const cause = "which anyone could forge; ask whoever gave you the genesis for a trusted hash";
+    return ensure(isTrusted, "Succession", `it is a succession, which survivors make by hand, and ${cause}`);
+  }
+  const isRooted = commitsToHistory(chain.epochs[change.epoch - 1]!.parameters.protocol);
+  ensure(isRooted === Boolean(change.history), "WrongBlock", "a change has a root of history from protocol 3 on");
+  rule(!change.succeeds);
   const { header, finality } = "suffix" in block ? block.suffix : block.reconfiguration;
   if ("suffix" in block) {
     rule(kindOf(header) === "suffix" && header.register === id && isBefore(header));
@@ -52,8 +62,6 @@ function epochFrom(chain: Chain, proof: EpochChangeProof, isTrusted: boolean): E
   const { epoch: number, boundary_height, approved } = proof.change;
   const [before, id] = [chain.epochs[number - 1], hashOf(chain, proof.change)];
   ensure(before, "Gap", `the change to epoch ${number} follows no known epoch; add the earlier changes first`);
-  const isRooted = commitsToHistory(before.parameters.protocol);
-  ensure(isRooted === Boolean(proof.change.history), "WrongBlock", "a change has a root of history from protocol 3 on");
   checkAnnouncement(chain, proof, id, isTrusted);
   const coming = applyProposal(chain, before, approved.proposal, id);
   if (!isTrusted) checkApprovals(chain, approved, before.committee, coming.committee);
@@ -64,6 +72,10 @@ function epochFrom(chain: Chain, proof: EpochChangeProof, isTrusted: boolean): E
 /** Checks the JSON of an epoch change proof, and adds the epoch that it begins. Says whether that is new. */
 export const extendChain = (chain: Chain, json: unknown): boolean =>
   checkChain(chain).addEpoch(epochFrom(chain, EpochChangeProof.read(json), false));
+
+/** The same for a change that is known to lead to a trusted hash, which is the only proof of a succession. */
+export const extendVouched = (chain: Chain, proof: EpochChangeProof): boolean =>
+  chain.addEpoch(epochFrom(chain, proof, "succession" in proof.block));
 
 function parse(chain: Chain, file: Uint8Array): EpochChangeProof[] {
   ensure(isBytes(file), "Malformed", "an epochs file is a Uint8Array");

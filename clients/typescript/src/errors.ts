@@ -26,6 +26,8 @@ type EpochCheck =
   | "UnknownEpoch"
   | "WrongEpoch"
   | "NotInHistory"
+  // Survivors have taken the chain over by hand, and only a trusted hash can prove that.
+  | "Succession"
   // Only retired keys vouch for it, so it may be forged or true. `Client.renew` finds out.
   | "Untied"
   // Of an epochs file.

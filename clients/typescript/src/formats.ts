@@ -2,7 +2,7 @@
 
 import { Address } from "./address.js";
 import { bool, bytes, choice, closed, fixed, list, money, option, optional, pair, string, struct } from "./codec.js";
-import { readObject, u8, u16, u32, u64, wideU64, type Codec, type Value } from "./codec.js";
+import { join, readObject, u8, u16, u32, u64, wideU64, type Codec, type Value } from "./codec.js";
 import { ensure } from "./errors.js";
 
 export const Hash = fixed(32);
@@ -167,34 +167,49 @@ export const HistoryRoot = struct({ blocks: u64, root: Hash });
 export type HistoryRoot = Value<typeof HistoryRoot>;
 
 const PlainChange = struct({ epoch: u32, boundary_height: u64, approved: ApprovedProposal });
-const RootedChange = struct({ epoch: u32, boundary_height: u64, history: HistoryRoot, approved: ApprovedProposal });
-/** Set in the bytes of a change's `epoch` if it has a root of history. One without has no byte to say so. */
-const HAS_HISTORY = 2 ** 31;
+/** Set in the bytes of a change's `epoch` if it has a root of history, or is a succession. Another has no byte to say so. */
+const [HAS_HISTORY, SUCCEEDS] = [2 ** 31, 2 ** 30];
 
-export type EpochChange = Value<typeof PlainChange> & { history?: HistoryRoot };
+/** A succession, which survivors make by hand, has the hash of the block that it `succeeds`. */
+export type EpochChange = Value<typeof PlainChange> & { history?: HistoryRoot; succeeds?: Hash };
 export const EpochChange: Codec<EpochChange> = {
   read(json) {
-    const change = ((readObject(json).history ?? null) === null ? PlainChange : RootedChange).read(json);
-    ensure(change.epoch < HAS_HISTORY, "Malformed", "expected a whole number below 2^31, in epoch");
-    return change;
+    const [{ history = null, succeeds = null }, { approved, ...head }] = [readObject(json), PlainChange.read(json)];
+    ensure(head.epoch < SUCCEEDS, "Malformed", "expected a whole number below 2^30, in epoch");
+    return {
+      ...head,
+      ...(history === null ? {} : struct({ history: HistoryRoot }).read(json)),
+      ...(succeeds === null ? {} : struct({ succeeds: Hash }).read(json)),
+      approved,
+    };
   },
-  bytes: ({ history, ...change }) =>
-    history ? RootedChange.bytes({ ...change, epoch: change.epoch + HAS_HISTORY, history }) : PlainChange.bytes(change),
+  bytes: ({ epoch, boundary_height, history, succeeds, approved }) =>
+    join([
+      u32.bytes(epoch + (history ? HAS_HISTORY : 0) + (succeeds ? SUCCEEDS : 0)),
+      u64.bytes(boundary_height),
+      ...(history ? [HistoryRoot.bytes(history)] : []),
+      ...(succeeds ? [Hash.bytes(succeeds)] : []),
+      ApprovedProposal.bytes(approved),
+    ]),
   decode(input) {
     const [epoch, boundary_height] = [input.number(4), input.number(8)];
-    const history = epoch >= HAS_HISTORY ? HistoryRoot.decode!(input) : null;
     return {
-      epoch: epoch % HAS_HISTORY,
+      epoch: epoch % SUCCEEDS,
       boundary_height,
+      ...(epoch >= HAS_HISTORY ? { history: HistoryRoot.decode!(input) } : {}),
+      ...(epoch % HAS_HISTORY >= SUCCEEDS ? { succeeds: Hash.decode!(input) } : {}),
       approved: ApprovedProposal.decode!(input),
-      ...(history ? { history } : {}),
     };
   },
 };
 
 export const EpochChangeProof = struct({
   change: EpochChange,
-  block: choice({ reconfiguration: FinalityProof, suffix: struct({ header: Header, finality: Finality }) }),
+  block: choice({
+    reconfiguration: FinalityProof,
+    suffix: struct({ header: Header, finality: Finality }),
+    succession: Header,
+  }),
 });
 export type EpochChangeProof = Value<typeof EpochChangeProof>;
 

@@ -3,7 +3,7 @@
 import { epochOf, type Chain, type Epoch } from "./chain.js";
 import { items, u32 } from "./codec.js";
 import { Turns } from "./deadline.js";
-import { epochsFile, extendChain, hashOf } from "./epochs.js";
+import { epochsFile, extendChain, extendVouched, hashOf } from "./epochs.js";
 import { attempt, ensure, hasCode, Problem } from "./errors.js";
 import { EpochChangeProof, Hash, type Header } from "./formats.js";
 import type { Api } from "./http.js";
@@ -152,7 +152,7 @@ export class Epochs {
       if (known?.hash === hashOf(this.chain, proof.change)) continue;
       const isOpen = proof.change.epoch > (this.#trustedEpoch?.number ?? 0);
       ensure(isOpen, "Untrusted", "the node's epoch changes do not lead to the trusted hash");
-      if (extendChain(this.chain, proof)) this.present.onLearned();
+      if ((this.#trustedEpoch ? extendChain : extendVouched)(this.chain, proof)) this.present.onLearned();
       yield;
     }
   }

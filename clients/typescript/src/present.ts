@@ -89,7 +89,7 @@ export class Present {
 
   #trueDates(certified: Header): { ageMs: number; blocksLeft: number }[] {
     const block = this.chain.epochs.at(-1)!.proof?.block;
-    if (!block || !this.isRetiring || this.isOverturning) return [];
+    if (!block || "succession" in block || !this.isRetiring || this.isOverturning) return [];
     return [certified, ("suffix" in block ? block.suffix : block.reconfiguration).header]
       .filter(({ slot }) => this.chain.epochAt(slot) === this.begun)
       .map(({ height, time }) => ({

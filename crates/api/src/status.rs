@@ -100,6 +100,9 @@ pub struct Status {
     pub since_final_ms: u64,
     /// The stake that it has lately heard from, its own included.
     pub heard_stake: u64,
+    /// The stake that says that it would resume after a power cut with no operator. The chain then does if that is 60%.
+    #[serde(default)]
+    pub resuming_stake: u64,
     /// All the stake.
     pub total_stake: u64,
     /// The validators that it has not lately heard from.

@@ -96,7 +96,8 @@ impl Terms {
 
     /// How `volume` is coded, and who keeps it.
     pub(crate) fn layout(&self, volume: Volume) -> Arc<Layout> {
-        let epoch = self.chain.epoch_at_height(*self.heights(volume).start());
+        // Only a succession begins within a volume, which its committee then has to code.
+        let epoch = self.chain.epoch_at_height(*self.heights(volume).end());
         let (dealer, view) = (&mut *self.dealer.borrow_mut(), (self.era, &self.excused));
         let new = || Arc::new(Layout::new((&self.chain, dealer), epoch, view, self.me));
         self.layouts.borrow_mut().entry(epoch.number).or_insert_with(new).clone()

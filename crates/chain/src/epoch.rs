@@ -48,6 +48,14 @@ impl Epoch {
     pub fn first_slot(&self) -> Slot {
         Slot::from(self.number) * SLOTS_PER_EPOCH + 1
     }
+
+    /// The block that it builds on, if a succession began it.
+    pub fn succeeds(&self) -> Option<&Header> {
+        match &self.proof.as_ref()?.block {
+            Announcement::Succession(header) => Some(header),
+            Announcement::Reconfiguration(_) | Announcement::Suffix { .. } => None,
+        }
+    }
 }
 
 impl Rules {
@@ -74,22 +82,26 @@ pub struct EpochChange {
     /// Commits to the earlier blocks. Only a change that is announced under protocol 3 or later has it.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub history: Option<HistoryRoot>,
+    /// Only in a succession, which survivors make by hand: the hash of the boundary block.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub succeeds: Option<Hash>,
     /// What changes, and who has approved it.
     pub approved: ApprovedProposal,
 }
 
 /// Set in the bytes of a change's `epoch` if it has a root of history. One without has no byte to say so.
 const HAS_HISTORY: u32 = 1 << 31;
+/// The same for a succession.
+const SUCCEEDS: u32 = 1 << 30;
 
 impl BorshSerialize for EpochChange {
     fn serialize<W: io::Write>(&self, writer: &mut W) -> io::Result<()> {
-        let Self { epoch, boundary_height, history, approved } = self;
-        match history {
-            Some(history) => {
-                BorshSerialize::serialize(&(epoch | HAS_HISTORY, boundary_height, history, approved), writer)
-            }
-            None => BorshSerialize::serialize(&(epoch, boundary_height, approved), writer),
-        }
+        let Self { epoch, boundary_height, history, succeeds, approved } = self;
+        let flags = history.map_or(0, |_| HAS_HISTORY) | succeeds.map_or(0, |_| SUCCEEDS);
+        BorshSerialize::serialize(&(epoch | flags, boundary_height), writer)?;
+        history.iter().try_for_each(|it| BorshSerialize::serialize(it, writer))?;
+        succeeds.iter().try_for_each(|it| BorshSerialize::serialize(it, writer))?;
+        BorshSerialize::serialize(approved, writer)
     }
 }
 
@@ -98,8 +110,9 @@ impl BorshDeserialize for EpochChange {
         let (epoch, boundary_height) = <(u32, u64)>::deserialize_reader(reader)?;
         let history =
             (epoch & HAS_HISTORY != 0).then(|| HistoryRoot::deserialize_reader(reader)).transpose()?;
+        let succeeds = (epoch & SUCCEEDS != 0).then(|| Hash::deserialize_reader(reader)).transpose()?;
         let approved = ApprovedProposal::deserialize_reader(reader)?;
-        Ok(Self { epoch: epoch & !HAS_HISTORY, boundary_height, history, approved })
+        Ok(Self { epoch: epoch & !(HAS_HISTORY | SUCCEEDS), boundary_height, history, succeeds, approved })
     }
 }
 
@@ -119,6 +132,7 @@ impl EpochChange {
                 .rules(Slot::from(epoch) * SLOTS_PER_EPOCH + 1)
                 .boundary_height_after(height),
             history: Self::has_root(chain, epoch).then(|| history.root()),
+            succeeds: None,
             approved,
         }
     }
@@ -152,7 +166,8 @@ impl EpochChange {
 
     /// Whether the root is the true one is for voters to check.
     fn has_form_of_its_epoch(&self, chain: &Chain) -> bool {
-        self.history.is_some() == Self::has_root(chain, self.epoch.saturating_sub(1))
+        self.succeeds.is_none()
+            && self.history.is_some() == Self::has_root(chain, self.epoch.saturating_sub(1))
     }
 
     fn ends_epoch_of(&self, slot: Slot) -> bool {
@@ -184,6 +199,8 @@ pub enum Announcement {
         /// Its own certificates.
         finality: Finality,
     },
+    /// The boundary block of a succession. No block names that change, and only a trusted hash proves it.
+    Succession(Header),
 }
 
 impl Announcement {
@@ -191,7 +208,7 @@ impl Announcement {
     pub fn header(&self) -> &Header {
         match self {
             Self::Reconfiguration(proof) => &proof.header,
-            Self::Suffix { header, .. } => header,
+            Self::Suffix { header, .. } | Self::Succession(header) => header,
         }
     }
 }
@@ -226,6 +243,18 @@ impl EpochChangeProof {
                 }
                 if !is_trusted {
                     finality.verify(verifier)?;
+                }
+            }
+            Announcement::Succession(header) => {
+                if header.kind() != BlockKind::Ordinary
+                    || (change.succeeds, change.history) != (Some(header.id(&chain.id()).hash), None)
+                    || header.height != change.boundary_height
+                    || !change.ends_epoch_of(header.slot)
+                {
+                    return Err(EpochError::WrongBlock);
+                }
+                if !is_trusted {
+                    return Err(EpochError::Succession);
                 }
             }
         }
@@ -291,6 +320,12 @@ pub enum EpochError {
     /// The proposal is not valid, or not approved.
     #[error(transparent)]
     Proposal(#[from] ProposalError),
+    /// It is a succession, and no trusted hash vouches for it.
+    #[error(
+        "it is a succession, which survivors make by hand after a disaster, and which anyone could forge. Ask whoever gave you the \
+         genesis for a trusted hash"
+    )]
+    Succession,
     /// It is valid, and so is another.
     #[error(
         "two different changes to epoch {0} are both proven: keys of the committee before have leaked, or far more than a fifth \
@@ -421,7 +456,7 @@ impl Chain {
         let present = self.epoch_at_height(height);
         let latest_start = height.saturating_add(present.rules.activation_delay() + 1);
         self.epoch(u64::from(present.number) + 1)
-            .filter(|it| it.first_height <= latest_start)
+            .filter(|it| it.first_height <= latest_start && it.succeeds().is_none())
             .unwrap_or(present)
     }
 
@@ -473,6 +508,16 @@ impl Chain {
         verifier: &dyn Verifier,
     ) -> Result<Epoch, EpochError> {
         self.epoch_from(proof, verifier, false)
+    }
+
+    /// The same for a change that is known to lead to a trusted hash, which is the only proof of a succession.
+    pub fn check_vouched_change(
+        &self,
+        proof: EpochChangeProof,
+        verifier: &dyn Verifier,
+    ) -> Result<Epoch, EpochError> {
+        let is_succession = proof.change.succeeds.is_some();
+        self.epoch_from(proof, verifier, is_succession)
     }
 
     /// Like [`Self::extend`] with no signature checked, for a proof that is known to have passed.
@@ -534,7 +579,9 @@ impl Chain {
             added_keys.insert(entry.vote_key, (epoch.number, id));
         }
         self.epochs.money.push(epoch.first_height, epoch.rules, epoch.money.clone());
+        let begun = epoch.succeeds().map(|_| epoch.number);
         self.epochs.known.push(epoch);
+        begun.into_iter().for_each(|it| self.on_begun(it));
         Ok(true)
     }
 

@@ -2,9 +2,12 @@
 
 use borsh::{BorshDeserialize, BorshSerialize};
 
-use crate::{Chain, Epoch, EpochChangeProof, EpochError, EpochNumber, Hash};
+use crate::{Chain, Epoch, EpochChangeProof, EpochError, EpochNumber, Hash, Verifier};
 
 const MAGIC: &[u8] = b"tidewater/epochs";
+
+/// How a change that is not taken on trust is checked.
+type Check = fn(&Chain, EpochChangeProof, &dyn Verifier) -> Result<Epoch, EpochError>;
 
 /// Why an epochs file is refused.
 #[derive(Debug, Clone, PartialEq, Eq, thiserror::Error)]
@@ -54,9 +57,18 @@ impl Chain {
     /// A file cannot say that its last change has yet to take effect, so that counts as [begun](Self::on_begun), unless
     /// [dates show otherwise](Self::is_boundary_to_come).
     pub fn read_epochs(&self, file: &[u8], trusted: Option<Hash>) -> Result<(), EpochsFileError> {
+        self.read_with(file, trusted, Self::check_change)
+    }
+
+    /// The same for a file that this reader has made. All signatures are checked, and a succession passes, for it has had its hash.
+    pub fn read_own_epochs(&self, file: &[u8]) -> Result<(), EpochsFileError> {
+        self.read_with(file, None, Self::check_vouched_change)
+    }
+
+    fn read_with(&self, file: &[u8], trusted: Option<Hash>, check: Check) -> Result<(), EpochsFileError> {
         let proofs = self.parse_epochs(file)?;
         let last = proofs.len() as EpochNumber;
-        self.add_changes(proofs, trusted)?;
+        self.add_changes(proofs, trusted, check)?;
         self.epochs().filter(|it| Some(it.hash) == trusted).for_each(|it| self.on_begun(it.number));
         self.on_listed(last);
         Ok(())
@@ -66,6 +78,7 @@ impl Chain {
         &self,
         proofs: Vec<EpochChangeProof>,
         trusted: Option<Hash>,
+        check: Check,
     ) -> Result<(), EpochsFileError> {
         let hashes = std::iter::once(self.id()).chain(proofs.iter().map(|it| it.change.hash(&self.id())));
         let vouched_for = match trusted {
@@ -79,7 +92,7 @@ impl Chain {
             let is_known = self.epoch(number.into()).is_some_and(|it| it.proof.as_deref() == Some(&proof));
             let added = match proof.change.epoch == number {
                 true if is_known || number as usize <= vouched_for => trial.extend_on_trust(proof),
-                true => trial.extend(proof),
+                true => check(&trial, proof, &trial).and_then(|epoch| trial.add_epoch(epoch)),
                 false => Err(EpochError::Gap(proof.change.epoch)),
             };
             added.map_err(|error| EpochsFileError::Invalid(number, error))?;
@@ -100,7 +113,7 @@ impl Chain {
     pub fn reread_epochs(&self, file: &[u8]) -> Result<&Epoch, EpochsFileError> {
         let proofs = self.parse_epochs(file)?;
         let (last, trusted) = (proofs.len(), proofs.last().map(|it| it.change.approved.proposal.previous));
-        self.add_changes(proofs, trusted)?;
+        self.add_changes(proofs, trusted, Self::check_vouched_change)?;
         Ok(self.epoch(last as u64).expect("it has just been read"))
     }
 

@@ -26,7 +26,7 @@ pub fn proves_some_change(verifier: &dyn Verifier, number: EpochNumber, proof: &
         Ok(Announcement::Suffix { header, finality }) => {
             finality.verify(verifier) == Ok(header.id(&chain.id()))
         }
-        Err(_) => false,
+        Ok(Announcement::Succession(_)) | Err(_) => false,
     };
     // Each kind of announcement is a tag of one byte, and then its header.
     let headers =

@@ -10,6 +10,7 @@ mod core_dumps;
 mod daemon;
 mod dates;
 mod devnet;
+mod disaster;
 mod epochs;
 mod failure;
 mod files;
@@ -117,6 +118,9 @@ enum Command {
     Restore(restore::Restore),
     ExportBlocks(cold::ExportBlocks),
     CheckBlocks(cold::CheckBlocks),
+    Export(disaster::Export),
+    Testament(disaster::GiveTestament),
+    Succeed(disaster::Succeed),
     /// Print completions for a shell
     #[command(after_help = "Example:\n  source <(tidewater completions bash)")]
     Completions {
@@ -182,6 +186,9 @@ impl Command {
             Self::Restore(command) => block_on(command.run(out)),
             Self::ExportBlocks(command) => block_on(command.run(out)),
             Self::CheckBlocks(command) => command.run(out),
+            Self::Export(command) => command.run(out),
+            Self::Testament(command) => command.run(out),
+            Self::Succeed(command) => command.run(out),
             Self::Completions { shell } => {
                 let mut script = Vec::new();
                 clap_complete::generate(shell, &mut Cli::command(), "tidewater", &mut script);

@@ -322,8 +322,9 @@ impl Epochs {
                 unchecked.push(proof);
                 if self.trusted == Some(hash) || self.trusted_epoch().is_some() {
                     held = 0;
+                    let is_vouched = self.trusted == Some(hash);
                     for proof in std::mem::take(&mut unchecked) {
-                        self.add(proof)?;
+                        self.add(proof, is_vouched)?;
                         tokio::task::yield_now().await;
                     }
                 }
@@ -334,7 +335,7 @@ impl Epochs {
         }
     }
 
-    fn add(&self, proof: EpochChangeProof) -> Result<(), Fault> {
+    fn add(&self, proof: EpochChangeProof, is_vouched: bool) -> Result<(), Fault> {
         let (chain, number) = (&self.chain, proof.change.epoch);
         if chain.epoch(number.into()).is_some_and(|known| known.hash == proof.change.hash(&chain.id())) {
             return Ok(());
@@ -346,7 +347,8 @@ impl Epochs {
                 .add_epoch(epoch)
                 .map(|is_new| is_new.then(|| grace.grant(chain, number, self.longest_grace())))
         };
-        match chain.check_change(proof.clone(), &**chain).and_then(add) {
+        let check = if is_vouched { Chain::check_vouched_change } else { Chain::check_change };
+        match check(chain, proof.clone(), &**chain).and_then(add) {
             Ok(_) => Ok(()),
             Err(EpochError::Rival(_)) if self.trusted_epoch() >= Some(number) => Err(Fault::Untrusted),
             Err(EpochError::Rival(_)) => {

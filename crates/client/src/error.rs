@@ -113,6 +113,9 @@ impl Fault {
         match error {
             EpochError::Proof(error) => error.into(),
             EpochError::Proposal(ProposalError::NewProtocol(version)) => Self::NewProtocol(version),
+            EpochError::Succession => Self::Wrong(
+                "it tells of a succession, which only a trusted hash can prove; ask whoever gave you the genesis for one",
+            ),
             _ => Self::Wrong("an epoch change is not valid"),
         }
     }

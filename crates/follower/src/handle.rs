@@ -118,6 +118,7 @@ impl Handle {
             pending: pending as u64,
             stall: None,
             lacks_history: false,
+            resuming_stake: 0,
             lacks_log: false,
             lacks_trusted_epoch: false,
             awaited_epoch: None,

@@ -27,6 +27,7 @@ mod runtime;
 pub mod secrets;
 mod sightings;
 mod sources;
+mod succession;
 pub mod trace;
 mod validator_key;
 
@@ -39,4 +40,5 @@ pub use operator::{
     restore_epoch, stored_height, tie_parent, tie_start, wanted_blocks,
 };
 pub use runtime::{SecondCopy, wall_clock_ms};
+pub use succession::Stopped;
 pub use validator_key::ValidatorKey;

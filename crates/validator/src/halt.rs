@@ -2,7 +2,7 @@
 
 use std::fmt;
 
-use tidewater_chain::{BlockId, EpochError, EpochNumber, Hash, PROTOCOL, ValidatorId};
+use tidewater_chain::{BlockId, EpochError, EpochNumber, Hash, Height, PROTOCOL, ValidatorId};
 use tidewater_ledger::Rejection;
 
 /// Something is proven final that this validator cannot go on from. Any further answer could be wrong.
@@ -20,6 +20,8 @@ pub enum Halt {
     NewProtocol(EpochNumber),
     /// It has no log, and this peer tells of other epochs than the rest have proven.
     Disputed(ValidatorId),
+    /// The succession to this epoch leaves out the block at this height, which is final here.
+    LeftOut(EpochNumber, Height),
 }
 
 impl fmt::Display for Halt {
@@ -39,6 +41,11 @@ impl fmt::Display for Halt {
             Self::InvalidChange(epoch) => {
                 write!(f, "the final change to epoch {epoch} is invalid here. {ADVICE}")
             }
+            Self::LeftOut(epoch, height) => write!(
+                f,
+                "the succession to epoch {epoch} leaves out the block at height {height}, which is final here, so its receipts are \
+                 void there. Keep the data folder as evidence, and tell the other operators"
+            ),
             Self::Disputed(peer) => write!(
                 f,
                 "validator {peer} tells of other changes of committee than this one was shown, and retired keys can forge those. \

@@ -127,6 +127,8 @@ pub enum Message {
     Epoch(crate::EpochMessage),
     /// The sender has lately not kept up, and is to be spared relaying, collecting and repairs for the next few slots.
     Trailing,
+    /// The sender would need no operator after a power cut. It holds until the sender starts again, and is only for the status.
+    ResumesAlone,
 }
 
 /// A [`Seal`] as it travels. With the header, one who lacks the block can ask for its transfers at once.
@@ -364,7 +366,7 @@ impl Message {
             Self::Ping(_) | Self::Pong { .. } | Self::Echo { .. } | Self::WantOneRound(_) => Priority::Urgent,
             Self::Hello(_) | Self::Welcome(_) | Self::Returning(_) | Self::SpeakUp(_) => Priority::Urgent,
             Self::Witnessed(..) | Self::Words(..) | Self::Seal(_) | Self::Report(_) => Priority::Urgent,
-            Self::Suspect(..) | Self::Suspected(..) | Self::Trailing => Priority::Urgent,
+            Self::Suspect(..) | Self::Suspected(..) | Self::Trailing | Self::ResumesAlone => Priority::Urgent,
             Self::Relay { .. } | Self::Piece(_) | Self::Forward { .. } | Self::Taken { .. } => Priority::Live,
             Self::WantPieces(_) | Self::WantBlock(_) | Self::WantFinality(_) => Priority::Live,
             Self::Block(BlockReply::Busy { .. }) => Priority::Live,

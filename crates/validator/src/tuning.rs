@@ -56,6 +56,9 @@ pub struct Tuning {
     /// off, for they need whole signatures to rewrite a slice.
     #[serde(skip)]
     pub halves_signatures: bool,
+    /// Whether to tell peers that our anchor outlasts a reboot. This is set from the config's settings for the anchor.
+    #[serde(skip)]
+    pub resumes_alone: bool,
 }
 
 impl Tuning {
@@ -91,6 +94,7 @@ impl Default for Tuning {
             last_resort: Duration::from_secs(600),
             retained_blocks: DEFAULT_RETAINED_BLOCKS,
             halves_signatures: true,
+            resumes_alone: false,
         }
     }
 }

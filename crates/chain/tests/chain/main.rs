@@ -20,6 +20,7 @@ mod retirement;
 mod retirement_edges;
 mod schedule;
 mod slots;
+mod succession;
 mod time;
 mod timeline;
 mod vectors;

@@ -282,6 +282,7 @@ fn the_published_vectors_are_what_the_code_makes() {
         vec![
             ("later_protocols", later_protocols()),
             ("slot_changes", crate::slots::vectors()),
+            ("succession", crate::succession::vectors()),
             ("retirements", crate::retirement_edges::vectors()),
         ],
     ]

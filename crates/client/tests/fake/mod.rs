@@ -338,6 +338,7 @@ async fn status(State(conduct): State<Conduct>) -> Json<Status> {
         pending: 0,
         stall: None,
         lacks_history: false,
+        resuming_stake: 0,
         lacks_log: false,
         lacks_trusted_epoch: false,
         awaited_epoch: None,

@@ -41,6 +41,7 @@ pub(super) fn describe(
         finalized_slot: status.finalized_slot,
         since_final_ms: status.since_final.as_millis() as u64,
         heard_stake: status.heard_stake,
+        resuming_stake: status.resuming_stake,
         total_stake: status.committee.total(),
         silent: status.silent,
         banned: status.banned,

@@ -252,6 +252,11 @@ impl Scrape {
             "1 while it is too slow for the chain, and is routed around",
             status.trailing.into(),
         );
+        self.gauge(
+            "resuming_stake_ratio",
+            "Stake that says that it would resume after a power cut with no operator",
+            status.resuming_stake as f64 / status.total_stake.max(1) as f64,
+        );
         let is_released = status.membership == Some(Membership::Released);
         let is_retired = status.membership.is_some_and(Membership::has_left);
         let is_joining = status.membership == Some(Membership::Joining);

@@ -57,8 +57,8 @@ struct Seal {
 }
 
 impl Seal {
-    fn new(seed: u64, memory: Option<u64>, file: &Metadata) -> Self {
-        let id = file_id(seed, memory, file);
+    fn new(seed: u64, medium: Option<u64>, file: &Metadata) -> Self {
+        let id = file_id(seed, medium, file);
         Self { seed, tag: ((id >> u32::BITS) as u16).max(UNTAGGED + 1), mask: id as u32 }
     }
 
@@ -72,9 +72,9 @@ impl Seal {
     }
 }
 
-fn file_id(seed: u64, memory: Option<u64>, file: &Metadata) -> u64 {
+fn file_id(seed: u64, medium: Option<u64>, file: &Metadata) -> u64 {
     let born = file.created().ok().and_then(|at| at.duration_since(UNIX_EPOCH).ok());
-    checksum(seed, &encode(&(memory, file.ino(), born.map(|it| it.as_nanos()))))
+    checksum(seed, &encode(&(medium, file.ino(), born.map(|it| it.as_nanos()))))
 }
 
 /// A container's `/run` may be on its disk, and outlast it. Its shared memory does not.
@@ -118,7 +118,7 @@ impl Held {
             file.write_all_at(&[0; BYTES], 0).context("write", path)?;
         }
         let for_boot = Seal::new(seeds.boot, memory_id(place)?, &found);
-        let for_device = Seal::new(seeds.device, None, &found);
+        let for_device = Seal::new(seeds.device, place.disk_id()?, &found);
         let bytes = reads.read(&file, 0, BYTES).context("read", path)?.if_read();
         Ok(Self {
             file: Arc::new(file),

@@ -6,6 +6,7 @@
 //! That rests on one rule: **no run of a key votes without updating the anchor that a later run believes.** So a key has
 //! one anchor on a machine, whatever its user, config or data folder, and does not run without the lock on it.
 
+mod disk;
 mod lock;
 mod machine;
 mod migration;
@@ -53,6 +54,8 @@ pub struct Owner {
     pub anchors: PathBuf,
     /// Whether that folder is on a device that is never restored. If so, the anchor outlasts a reboot.
     pub is_on_device: bool,
+    /// Whether that device may be the data folder's own, which is then never rolled back. The anchor is sealed to its serial.
+    pub is_sealed_to_disk: bool,
     /// The anchor that the config named for release 0.1.0.
     pub former_anchor: Option<PathBuf>,
     /// Something that only its key gives, by which that release named the links that note who has run it.
@@ -62,7 +65,15 @@ pub struct Owner {
 impl Owner {
     /// A validator whose anchor is in the folder `anchors` until the next reboot.
     pub fn new(validator: ValidatorId, anchors: PathBuf) -> Self {
-        Self { validator, anchors, is_on_device: false, former_anchor: None, former_secret: Hash::ZERO }
+        let (former_anchor, former_secret) = (None, Hash::ZERO);
+        Self {
+            validator,
+            anchors,
+            is_on_device: false,
+            is_sealed_to_disk: false,
+            former_anchor,
+            former_secret,
+        }
     }
 
     /// The file of its anchor.

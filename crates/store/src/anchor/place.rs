@@ -23,6 +23,7 @@ pub(super) struct Place {
     pub(super) path: PathBuf,
     pub(super) dir: PathBuf,
     pub(super) is_on_device: bool,
+    is_sealed_to_disk: bool,
     data_dir: PathBuf,
     /// Whom this process runs as.
     user: u32,
@@ -36,6 +37,7 @@ impl Place {
             path: owner.anchor(folder.label.chain_id),
             dir: owner.anchors.clone(),
             is_on_device: owner.is_on_device,
+            is_sealed_to_disk: owner.is_sealed_to_disk,
             data_dir: folder.dir.clone(),
             user: rustix::process::geteuid().as_raw(),
             data_owner: fs::metadata(&folder.dir).context("read", &folder.dir)?.uid(),
@@ -147,7 +149,14 @@ impl Place {
 
     fn check_device(&self) -> Result<()> {
         let is_beside = |other: &Path| share_a_device(&self.dir, other).context("read", other);
-        if is_beside(&self.data_dir)? {
+        if self.is_sealed_to_disk {
+            let [dir, data] = [&self.dir, &self.data_dir].map(|it| fs::canonicalize(it).context("read", it));
+            if dir?.starts_with(data?) {
+                return Err(self.off_device(
+                    "is inside the data folder, and would be copied with it; link it to one outside",
+                ));
+            }
+        } else if is_beside(&self.data_dir)? {
             return Err(self.off_device(
                 "is on the file system of the data folder, so one backup could hold both; link it to a folder on a device \
                  that is never restored",
@@ -158,7 +167,16 @@ impl Place {
                 self.off_device("does not lead to one; mount its device, and link it to a folder there")
             );
         }
-        Ok(())
+        self.disk_id().map(drop)
+    }
+
+    /// What the anchor's seal is to name, besides its file.
+    pub(super) fn disk_id(&self) -> Result<Option<u64>> {
+        let problem = "is on a disk that shows no serial number, so nothing would tell a copy of that disk from it; use \
+                       another disk, or turn off `disk_is_never_rolled_back`";
+        let id =
+            || super::disk::id(&self.dir).context("read", &self.dir)?.ok_or_else(|| self.off_device(problem));
+        self.is_sealed_to_disk.then(id).transpose()
     }
 
     fn check_mode(&self, path: &Path, found: &Metadata) -> Result<()> {

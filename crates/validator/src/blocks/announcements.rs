@@ -90,6 +90,7 @@ impl Announcements {
                 match chain.epoch_after(header.slot).and_then(|it| Some((it.hash, &it.proof.as_ref()?.block)))
                 {
                     Some((_, Announcement::Reconfiguration(proof))) => proof.header == *header,
+                    Some((_, Announcement::Succession(_))) => false,
                     Some((known, Announcement::Suffix { .. })) if known != hash => false,
                     _ => self.change(chain, hash)?.fits(chain, header.slot, header.height).is_ok(),
                 }

@@ -96,7 +96,8 @@ fn check_document(verifier: &dyn Verifier, document: Document, bytes: &[u8]) -> 
                 return proves_some_change(verifier, number, bytes).then_some(Finding::NewEpoch(number));
             };
             (proof.change.epoch == number).then_some(())?;
-            match chain.check_change(proof, verifier) {
+            // Whether our trusted hash vouches for a succession is judged with the finding.
+            match chain.check_vouched_change(proof, verifier) {
                 Ok(epoch) => Finding::Epoch(Box::new(epoch)),
                 Err(EpochError::Proposal(error)) => refusal(&error),
                 Err(_) => Finding::Forged,

@@ -44,6 +44,10 @@ impl Lineage {
         self.hashes.get(&epoch).is_some_and(|&it| it != hash)
     }
 
+    pub(super) fn vouches_for(&self, epoch: EpochNumber, hash: Hash) -> bool {
+        self.hashes.get(&epoch) == Some(&hash)
+    }
+
     pub(super) fn on_status(&mut self, peer: ValidatorId, latest: EpochNumber) {
         self.guesses.entry(peer).or_insert(latest);
     }

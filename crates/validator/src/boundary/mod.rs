@@ -236,6 +236,9 @@ impl Boundary {
             {
                 return Some(Output::Forger(from));
             }
+            Finding::Epoch(epoch)
+                if epoch.succeeds().is_some()
+                    && !self.lineage.as_ref().is_some_and(|it| it.vouches_for(epoch.number, epoch.hash)) => {}
             // Keys that have retired may have leaked since, and must not be able to stop us.
             Finding::Epoch(epoch) if epoch.number > begun(cx, view) => {
                 let (number, hash) = (epoch.number, epoch.hash);

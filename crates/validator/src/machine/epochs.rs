@@ -438,7 +438,13 @@ impl Validator {
         if !is_ending && self.blocks.held().final_suffix().is_none() {
             return;
         }
-        if let Some(proof) = self.own_end_proof() {
+        let next = self.cx.chain.epoch_after(self.first_slot());
+        if let Some((number, boundary)) = next.and_then(|it| Some((it.number, *it.succeeds()?))) {
+            match tip.height < boundary.height || tip == boundary {
+                true => self.activate(boundary, None),
+                false => self.halt(Halt::LeftOut(number, tip.height)),
+            }
+        } else if let Some(proof) = self.own_end_proof() {
             self.activate(proof.boundary, Some(Box::new(proof)));
         } else if self.cx.chain.is_boundary(&tip) {
             self.activate(tip, None);

@@ -19,6 +19,8 @@ struct Peer {
     returning: Option<(Slot, Time)>,
     /// Until when its word that it trails holds.
     trails_until: Time,
+    /// Whether it has said, since it last started, that its anchor outlasts a reboot.
+    resumes_alone: bool,
     round_trip: Option<(Duration, Time)>,
     pinged_at: Option<Time>,
     /// When the first ping since its last pong was sent.
@@ -93,6 +95,14 @@ impl Presence {
     /// Whether `peer` has lately said that it trails. Only the coming leaders are told, unless it collects votes.
     pub(crate) fn trails(&self, now: Time, peer: ValidatorId) -> bool {
         now < self.peers[peer].trails_until
+    }
+
+    pub(super) fn set_resumes_alone(&mut self, peer: ValidatorId, does: bool) {
+        self.peers[peer].resumes_alone = does;
+    }
+
+    pub(crate) fn resumes_alone(&self, peer: ValidatorId) -> bool {
+        self.peers[peer].resumes_alone
     }
 
     /// Takes an epoch's waits, but for the silence, which [`Self::survey`] sets.

@@ -422,7 +422,9 @@ impl Mangle for Message {
         match self {
             _ if dice.one_in(10) => mangle_bytes(self, dice),
             Self::Votes(votes) => votes.mangle(dice),
-            Self::Ready | Self::Trailing => *self = Self::Returning(dice.number(0, u64::MAX)),
+            Self::Ready | Self::Trailing | Self::ResumesAlone => {
+                *self = Self::Returning(dice.number(0, u64::MAX))
+            }
             Self::Certificate(it) => it.mangle(dice),
             Self::Ask(it) => it.mangle(dice),
             Self::Relay { piece, .. } | Self::Piece(piece) | Self::RepairedPiece(piece) => piece.mangle(dice),

@@ -220,6 +220,7 @@ impl Plan {
             accounts: Path::new("..").join(ACCOUNTS_FILE),
             key: format!("{id}.key").into(),
             anchor_on_device: false,
+            disk_is_never_rolled_back: false,
             anchor: None,
             data_dir,
             listen: Some(bind),

@@ -17,7 +17,7 @@ impl Chain {
     }
 
     /// Pays, and waits until all have dropped that block. Gives the receipt.
-    fn pay_and_forget(&self, file: &str) -> Value {
+    pub(super) fn pay_and_forget(&self, file: &str) -> Value {
         self.pay(0, file);
         let receipt: Value = serde_json::from_str(&self.folder.read(file)).unwrap();
         let height = receipt["block"]["header"]["height"].as_f64().unwrap();
@@ -37,7 +37,7 @@ impl Chain {
     }
 
     #[track_caller]
-    fn gives_back(&self, id: u16, receipt: &Value) {
+    pub(super) fn gives_back(&self, id: u16, receipt: &Value) {
         let path = format!("/v1/blocks/{}", receipt["block"]["header"]["height"]);
         let block = || serde_json::from_str::<Value>(&self.get(id, &path)).unwrap_or_default();
         eventually("the old block", || block()["transfers"][0] == receipt["transfer"]);

@@ -12,3 +12,4 @@ mod refusals;
 mod renewal;
 mod retired;
 mod slots;
+mod succession;

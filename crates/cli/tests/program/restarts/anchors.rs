@@ -156,6 +156,62 @@ fn goes_on_when_confirmed(chain: &mut Chain) {
     chain.kill(0..1);
 }
 
+/// One validator, stopped, whose anchor is beside its data on a disk that has a serial number of our choice.
+fn on_one_disk() -> (Chain, TempDir, impl Fn(&str) -> String) {
+    let (disk, chain) = (tempfile::tempdir_in(env!("CARGO_TARGET_TMPDIR")).unwrap(), Chain::prepare(1));
+    let [at, anchors] = [disk.path(), &chain.folder.anchors()].map(|it| it.display().to_string());
+    chain.each(0..1, &format!("mkdir -m 700 {at}/data {at}/anchors && ln -s {at}/data v#/data"));
+    chain.init(0..1);
+    chain.each(
+        0..1,
+        &format!("cp -a {anchors}/. {at}/anchors && rm -r {anchors} && ln -s {at}/anchors {anchors}"),
+    );
+    chain.each(0..1, "sed -i 's/^disk_is_never.*/disk_is_never_rolled_back = true/' v#/validator.toml");
+    let with_serial = move |serial: &str| {
+        let device = format!("/sys/dev/block/$(stat -c %Hd:%Ld {at})");
+        format!("mount -t tmpfs none /sys/dev && mkdir -p {device} && echo {serial} > {device}/wwid")
+    };
+    (chain, disk, with_serial)
+}
+
+#[test]
+fn an_anchor_on_a_disk_that_is_never_rolled_back_outlasts_a_power_cut_but_not_a_move_to_another_disk() {
+    let (mut chain, _disk, with_serial) = on_one_disk();
+    if !start_after(&mut chain, &with_serial("")) {
+        return;
+    }
+    is_refused(&mut chain, "shows no serial number");
+    start_after(&mut chain, &with_serial("first"));
+    goes_on_when_confirmed(&mut chain);
+
+    start_after(&mut chain, &format!("{OTHER_BOOT_ID} && {}", with_serial("first")));
+    chain.needs_no_operator(0);
+    chain.goes_on();
+    assert_eq!(chain.status(0)["resuming_stake"], 1);
+    chain.kill(0..1);
+    start_after(&mut chain, &with_serial("second"));
+    chain.await_operators(0..1);
+}
+
+#[test]
+fn each_validator_shows_how_much_stake_would_resume_after_a_power_cut() {
+    let (device, mut chain) =
+        (tempfile::tempdir_in(env!("CARGO_TARGET_TMPDIR")).unwrap(), Chain::prepare_with(&[3, 1], 0, ""));
+    let [mounted, memory] = [device.path(), &chain.folder.memory("")].map(|it| it.display().to_string());
+    chain.each(
+        0..1,
+        &format!("ln -s {mounted} mnt && ln -s {memory} run && mkdir -m 700 mnt/drive && {LINK}"),
+    );
+    chain.each(0..2, &format!("mkdir run/data# && ln -s {memory}data# v#/data"));
+    chain.each(1..2, TURN_ON);
+    chain.launch();
+    eventually("both know", || chain.all().all(|id| chain.status(id)["resuming_stake"] == 1));
+    chain.kill(1..2);
+    chain.each(1..2, TURN_OFF);
+    chain.start(1..2);
+    eventually("the other forgets", || chain.status(0)["resuming_stake"] == 0);
+}
+
 /// A backup of all the machine's files takes in the device's too.
 #[test]
 fn a_copy_of_an_anchor_on_a_device_vouches_for_nothing() {

@@ -1,0 +1,114 @@
+//! A chain that loses over 40% of its stake for good.
+
+use serde_json::Value;
+
+use crate::chain::Chain;
+use crate::common::eventually;
+
+/// The last two are to be lost.
+const STAKES: [u64; 4] = [30, 25, 25, 20];
+const BOTH: &str = "succeed 0.testament 1.testament";
+
+impl Chain {
+    fn give_testaments(&mut self) {
+        self.kill(2..4);
+        self.kill(0..2);
+        (0..2).for_each(|id| drop(self.folder.ok(&Self::on(id, &format!("testament {id}.testament")))));
+    }
+
+    /// Gives the succession's hash, once the survivors vote in its epoch.
+    fn succeed(&mut self) -> String {
+        let plans = [0, 1].map(|id| self.folder.json(&Self::on(id, BOTH)));
+        assert_eq!((&plans[0], &plans[0]["removed"]), (&plans[1], &serde_json::json!(["v2", "v3"])));
+        let hash = plans[0]["hash"].as_str().unwrap().to_owned();
+        for id in [0, 1, 1] {
+            assert_eq!(self.folder.json(&Self::on(id, &format!("{BOTH} --hash {hash}")))["taken"], true);
+        }
+        (0..2).for_each(|id| self.set(id, &format!("trusted_hash = '{hash}'")));
+        self.start(0..2);
+        self.votes_in(1, 0..2);
+        hash
+    }
+}
+
+#[test]
+fn survivors_go_on_under_a_trusted_hash_with_the_old_blocks_and_receipts() {
+    let mut chain = Chain::founded_forgetful(&STAKES, 1);
+    let receipt = chain.pay_and_forget("old.json");
+    let noted = chain.note();
+    chain.give_testaments();
+    chain.folder.fails(&Chain::on(0, "run"), &["has closed its epoch", "tidewater succeed"]);
+    chain.folder.fails(&Chain::on(0, "succeed 0.testament"), &["30% of the stake", "over 40%"]);
+    let other = chain.folder.chain_id();
+    chain.folder.fails(&Chain::on(0, &format!("{BOTH} --hash {other}")), &["lead to the hash"]);
+    assert!(chain.folder.ok(&Chain::on(0, BOTH)).contains("No succession can be safe"));
+    let hash = chain.succeed();
+
+    chain.folder.fails(&format!("epochs {}", chain.api()), &["succession", "trusted hash"]);
+    chain.folder.trust(&hash);
+    chain.pay(1, "new.json");
+    chain.verifies(&["new.json"]);
+    chain.renews("old.json");
+    (0..2).for_each(|id| chain.keeps(id, &noted));
+
+    let boundary = chain.status(0)["height"].as_f64().unwrap();
+    eventually("both drop later blocks", || {
+        (0..2).all(|id| chain.metric(id, "first_whole_height") > boundary)
+    });
+    (0..2).for_each(|id| chain.gives_back(id, &receipt));
+    (boundary as u64 - 40..=boundary as u64)
+        .for_each(|it| assert_eq!(chain.header(0, it), chain.header(1, it)));
+
+    chain.kill(0..2);
+    chain.start(0..2);
+    chain.enroll(4, "v4");
+    chain.set(4, &format!("trusted_hash = '{hash}'"));
+    chain.votes_in(1, 0..2);
+    chain.propose("--admit 4.json=20", [0, 1, 4]);
+    chain.enact();
+    chain.init(4..5);
+    chain.start(4..5);
+    chain.votes_in(2, [0, 1, 4]);
+    chain.convicts_nobody([0, 1, 4]);
+}
+
+#[test]
+fn a_survivor_that_was_behind_fetches_the_blocks_up_to_the_succession() {
+    let mut chain = Chain::prepare_with(&STAKES, 0, "");
+    chain.launch();
+    chain.kill(1..2);
+    chain.pay(0, "last.json");
+    let noted = chain.note();
+    chain.kill(2..4);
+    chain.kill(0..1);
+    (0..2).for_each(|id| drop(chain.folder.ok(&Chain::on(id, &format!("testament {id}.testament")))));
+    let hash = chain.succeed();
+    chain.keeps(1, &noted);
+    chain.folder.trust(&hash);
+    chain.renews("last.json");
+}
+
+#[test]
+fn balances_are_exported_from_a_stopped_folder_and_can_open_another_chain() {
+    let mut chain = Chain::launched(1);
+    let payee = chain.folder.account("payee.key");
+    chain.folder.ok(&format!("transfer --key shop.key --to {payee} --amount 7 {}", chain.api()));
+    chain.goes_on();
+    chain.folder.fails(&Chain::on(0, "export early.csv"), &["in use"]);
+    chain.kill(0..1);
+    let said = chain.folder.json(&Chain::on(0, "export out.csv --proof proof.json"));
+    assert_eq!((&said["accounts"], &said["supply"]), (&2.into(), &"500000".into()));
+    let proof: Value = serde_json::from_str(&chain.folder.read("proof.json")).unwrap();
+    assert_eq!(proof["header"]["height"], said["height"]);
+    let shop = chain.folder.ok("address shop.key");
+    assert_eq!(chain.folder.read("out.csv"), format!("{},499993\n{},7\n", shop.trim(), payee.trim()));
+    chain.folder.fails(&Chain::on(0, "export out.csv"), &["exists already"]);
+    chain.folder.fails("export other.csv --data-dir nowhere", &["is no data folder"]);
+
+    chain.each(0..1, "cp -a v0/data copy && mkdir heir");
+    chain.folder.ok("export again.csv --data-dir copy");
+    assert_eq!(chain.folder.read("again.csv"), chain.folder.read("out.csv"));
+    chain.folder.ok("genesis --name heir --balances out.csv --out heir 0.json=1");
+    chain.start(0..1);
+    chain.needs_no_operator(0);
+}
