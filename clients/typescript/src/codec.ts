@@ -46,8 +46,12 @@ export function join(parts: Uint8Array[]): Uint8Array {
   return joined;
 }
 
+const word = new Uint8Array(8);
+const wordView = new DataView(word.buffer);
+
 function littleEndian(value: bigint, width: number): Uint8Array {
-  return Uint8Array.from({ length: width }, (_, place) => Number((value >> BigInt(8 * place)) & 0xffn));
+  wordView.setBigUint64(0, value, true);
+  return word.slice(0, width);
 }
 
 function unsigned(width: number): Codec<number> {
@@ -185,9 +189,9 @@ export function readObject(json: unknown): Record<string, unknown> {
   return json as Record<string, unknown>;
 }
 
-function readField(object: Record<string, unknown>, name: string, codec: Codec<unknown>): [string, unknown] {
+function readField(object: Record<string, unknown>, name: string, codec: Codec<unknown>): unknown {
   try {
-    return [name, codec.read(object[name])];
+    return codec.read(object[name]);
   } catch (error) {
     (error as Error).message += `, in ${name}`;
     throw error;
@@ -200,8 +204,9 @@ export function struct<F extends Fields>(fields: F): Codec<Struct<F>> {
   const entries = Object.entries(fields);
   return {
     read(json) {
-      const object = readObject(json);
-      return Object.fromEntries(entries.map(([name, codec]) => readField(object, name, codec))) as Struct<F>;
+      const [object, copy] = [readObject(json), {} as Record<string, unknown>];
+      for (const [name, codec] of entries) copy[name] = readField(object, name, codec);
+      return copy as Struct<F>;
     },
     bytes: (value) => join(entries.map(([name, codec]) => codec.bytes(value[name]))),
     decode: (input) => Object.fromEntries(entries.map(([name, codec]) => [name, codec.decode!(input)])),
@@ -238,7 +243,7 @@ export function choice<F extends Fields>(cases: F): Codec<Choice<F>> {
   return {
     read(json) {
       const { object, name, codec } = chosen(json);
-      return Object.fromEntries([readField(object, name, codec)]) as Choice<F>;
+      return { [name]: readField(object, name, codec) } as Choice<F>;
     },
     bytes(value) {
       const { object, name, codec } = chosen(value);

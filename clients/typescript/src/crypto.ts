@@ -2,16 +2,18 @@ import { bls12_381 as bls } from "@noble/curves/bls12-381.js";
 import { ed25519 } from "@noble/curves/ed25519.js";
 import { bytesToNumberLE } from "@noble/curves/utils.js";
 import { sha256, sha512 } from "@noble/hashes/sha2.js";
-import { bytesToHex, concatBytes, hexToBytes, isBytes, randomBytes } from "@noble/hashes/utils.js";
+import { abytes, bytesToHex, concatBytes, hexToBytes, isBytes, randomBytes } from "@noble/hashes/utils.js";
 import { addressOf, keyOf } from "./address.js";
 import { attempt, ensure } from "./errors.js";
 import type { VoteKey } from "./keys.js";
+import { nativeSha256, nativeSigner, passesNatively } from "./native.js";
+import { isOfSmallOrder, isPoint } from "./points.js";
 import { RECENT_ADDRESSES, remembering } from "./recent.js";
 
 export const VOTE_TAG = "BLS_SIG_BLS12381G1_XMD:SHA-256_SSWU_RO_POP_";
 export const POSSESSION_TAG = "BLS_POP_BLS12381G1_XMD:SHA-256_SSWU_RO_POP_";
 
-export const hash = (bytes: Uint8Array): string => bytesToHex(sha256(bytes));
+export const hash = (bytes: Uint8Array): string => nativeSha256(bytes) ?? bytesToHex(sha256(bytes));
 
 const { Fp12 } = bls.fields;
 let generatorLines: ReturnType<typeof bls.utils.calcPairingPrecomputes> | undefined;
@@ -33,15 +35,15 @@ export function blsVerify(signature: string, message: Uint8Array, tag: string, k
 }
 
 export function edVerify(signature: string, message: Uint8Array, key: string): boolean {
-  return attempt(() => ed25519.verify(hexToBytes(signature), message, hexToBytes(key), { zip215: true })) ?? false;
+  const check = (...given: [Uint8Array, Uint8Array, Uint8Array]) =>
+    passesNatively(...given) || ed25519.verify(...given, { zip215: true });
+  return attempt(() => check(hexToBytes(signature), message, hexToBytes(key))) ?? false;
 }
 
-const pointOf = (address: string) => attempt(() => ed25519.Point.fromBytes(keyOf(address), true));
-
 /** Whether anyone can sign for this address, with no key. The chain pays no such address. */
-export const hasSmallOrder = (address: string): boolean => pointOf(address)?.isSmallOrder() ?? false;
+export const hasSmallOrder = (address: string): boolean => isOfSmallOrder(keyOf(address));
 
-const isSafe = remembering(RECENT_ADDRESSES, (address) => pointOf(address)?.isSmallOrder() === false);
+const isSafe = remembering(RECENT_ADDRESSES, (address) => isPoint(keyOf(address)) && !hasSmallOrder(address));
 
 /** Exactly one secret must be able to spend from a receiver's address: it is a point, and not one of small order. */
 export function checkReceiver(address: string): void {
@@ -59,6 +61,7 @@ export class Account {
   readonly address: string;
   readonly #seed: Uint8Array;
   #expanded?: ReturnType<typeof ed25519.utils.getExtendedPublicKey>;
+  #native?: ReturnType<typeof nativeSigner>;
 
   /** Takes a 32-byte seed, or the text of a key file. */
   constructor(seed: Uint8Array | string) {
@@ -70,7 +73,8 @@ export class Account {
   }
 
   sign(message: Uint8Array): string {
-    return this.#signWith((prefix) => prefix, message);
+    this.#native ??= nativeSigner(this.#seed, keyOf(trueAddresses.get(this)!));
+    return this.#native ? bytesToHex(this.#native(abytes(message))) : this.#signWith((prefix) => prefix, message);
   }
 
   /** @internal A signature that no other call gives: that of RFC 8032, with random bytes mixed into its secret nonce. */
