@@ -12,6 +12,7 @@ use crate::batch::Batch;
 use crate::calls::Call;
 use crate::chain::{Chain, SecretKey, parse_receipt};
 use crate::errors::{exception, invalid, of_renewal};
+use crate::request::{PaymentRequest, destination, from_one};
 use crate::values::{self, Payment, Receipt, Transfer};
 
 fn failed(error: Error) -> PyErr {
@@ -64,11 +65,27 @@ impl Connection {
         Ok(Transfer(self.0.sign_prepared(key.for_payment(payment)?, payment.0)))
     }
 
-    fn submit(&self, transfer: &Transfer) -> Call {
+    fn request(&self, receiver: &str, amount: i128, reference: Option<&str>) -> PyResult<Call> {
+        let (receiver, reference) = destination(receiver, reference)?;
+        let (client, amount) = (self.0.clone(), from_one(amount, "an amount")?);
+        Ok(Call::new(async move {
+            client.request(receiver, amount, reference).await.map(PaymentRequest).map_err(failed)
+        }))
+    }
+
+    fn prepare_request(&self, sender: &str, request: &PaymentRequest) -> PyResult<Call> {
+        let (client, sender, request) = (self.0.clone(), values::address(sender)?, request.0);
+        Ok(Call::new(
+            async move { client.prepare_request(sender, &request).await.map(Payment).map_err(failed) },
+        ))
+    }
+
+    fn submit(&self, transfer: &Transfer, is_requested: bool) -> Call {
         let (client, transfer) = (self.0.clone(), transfer.0);
         Call::new(async move {
             let declined = OnceLock::new();
             let outcome = client.submit_noting(&transfer, |code| _ = declined.set(code)).await;
+            let outcome = if is_requested { outcome.or_else(Error::into_equal_receipt) } else { outcome };
             let verified = outcome.map_err(|error| exception(error, declined.get().copied()))?;
             Ok(Receipt { verified, chain_id: client.chain().id() })
         })

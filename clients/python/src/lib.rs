@@ -6,6 +6,7 @@ mod calls;
 mod chain;
 mod client;
 mod errors;
+mod request;
 mod values;
 
 #[pyo3::pymodule]
@@ -18,6 +19,8 @@ mod _native {
     use crate::chain::{Chain, SecretKey};
     #[pymodule_export]
     use crate::client::{Connection, Pages};
+    #[pymodule_export]
+    use crate::request::{PaymentRequest, split_tag, with_tag};
     #[pymodule_export]
     use crate::values::{Payment, Receipt, Transfer};
 }

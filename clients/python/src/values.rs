@@ -2,9 +2,10 @@
 
 use pyo3::prelude::*;
 use tidewater_chain::{self as chain, Address, Hash, Height, UnixMs};
-use tidewater_client::{parse_reference, reference_text};
+use tidewater_client::reference_text;
 
 use crate::errors::invalid;
+use crate::request::destination;
 
 pub(crate) fn address(text: &str) -> PyResult<Address> {
     text.parse().map_err(invalid)
@@ -16,7 +17,7 @@ pub(crate) fn without_mark(text: &str) -> &str {
 }
 
 /// What `pickle` and `copy` need: a function that makes the value again, and its arguments.
-type Recipe<'py, Arguments> = PyResult<(Bound<'py, PyAny>, Arguments)>;
+pub(crate) type Recipe<'py, Arguments> = PyResult<(Bound<'py, PyAny>, Arguments)>;
 
 /// What a sender signs.
 #[pyclass(module = "tidewater", frozen, eq)]
@@ -27,12 +28,19 @@ pub(crate) struct Payment(pub(crate) chain::Payment);
 impl Payment {
     #[new]
     #[pyo3(signature = (*, sender, receiver, amount, reference, expires))]
-    fn new(sender: &str, receiver: &str, amount: i128, reference: &str, expires: Height) -> PyResult<Self> {
+    fn new(
+        sender: &str,
+        receiver: &str,
+        amount: i128,
+        reference: Option<&str>,
+        expires: Height,
+    ) -> PyResult<Self> {
+        let (receiver, reference) = destination(receiver, reference)?;
         Ok(Self(chain::Payment {
             sender: address(sender)?,
-            receiver: address(receiver)?,
+            receiver,
             amount: amount.try_into().map_err(|_| invalid("an amount cannot be negative, or reach 2^64"))?,
-            reference: parse_reference(reference).map_err(invalid)?,
+            reference,
             expires,
         }))
     }
@@ -60,6 +68,11 @@ impl Payment {
     #[getter]
     fn reference_hex(&self) -> String {
         self.0.reference.to_string()
+    }
+
+    #[getter]
+    fn tag(&self) -> Option<u64> {
+        self.0.reference.tag().map(Into::into)
     }
 
     #[getter]

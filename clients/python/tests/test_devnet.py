@@ -22,10 +22,13 @@ from tidewater import (
     Key,
     NotProven,
     Order,
+    PaymentRequest,
     Receipt,
     Unanswered,
     Undecided,
     address_of,
+    calls,
+    with_tag,
 )
 
 from scratch_devnet import PROGRAM, PROJECT, devnet, wait_until_healthy
@@ -68,6 +71,24 @@ class Devnet(unittest.IsolatedAsyncioTestCase):
 
     async def pay(self, receiver, amount, reference=None):
         return await self.client.submit(await self.client.sign(self.alice, Order(receiver, amount, reference)))
+
+    async def test_a_request_is_paid_once_whoever_scans_it(self):
+        remote = Remote(Ed25519PrivateKey.generate())
+        await self.pay(remote.address, 10_000)
+        request = await self.client.request(Order(with_tag(self.shop.address, 7), 250))
+
+        def scan():
+            return Client(self.chain, STARTED["apis"]).pay_request(remote, PaymentRequest(str(request)))
+
+        for receipt in [*await asyncio.gather(scan(), scan()), await scan()]:
+            self.assertEqual((request.is_paid_by(receipt), receipt.payment.tag), (True, 7))
+        self.assertEqual((await self.client.balance(self.shop.address)).amount, 250)
+
+    async def test_a_request_that_another_signature_has_paid_gets_that_receipt(self):
+        request = await self.client.request(Order(self.shop.address, 250))
+        payment = await calls.start(self.client._connection.prepare_request(self.alice.address, request))
+        marked = await self.client.submit(self.client._connection.sign_prepared(self.alice._secret, payment))
+        self.assertEqual((await self.client.pay_request(self.alice, request)).transfer, marked.transfer)
 
     async def test_equal_orders_of_one_client_are_each_paid(self):
         remote = Remote(Ed25519PrivateKey.generate())
@@ -195,6 +216,17 @@ class Devnet(unittest.IsolatedAsyncioTestCase):
         self.assertRegex(
             self.run_script("\n".join(blocks)), r"(?s)final at height.*paid 100 of 100.*received 250 for INV-6"
         )
+
+    def test_the_commands_of_the_guide_to_requests_run(self):
+        blocks = re.findall(r"```sh\n(.*?)```", (PROJECT / "docs/guide/requests.md").read_text(), re.DOTALL)
+        shell = {
+            "PATH": f"{Path(PROGRAM).parent}:{os.environ['PATH']}",
+            "TIDEWATER_GENESIS": "devnet/genesis.json",
+            "TIDEWATER_API": ",".join(STARTED["apis"]),
+        }
+        commands = "".join(blocks).replace("127.0.0.1:8704", STARTED["follower"]["api"])
+        script = f"import subprocess; subprocess.run(['sh', '-ec', {commands!r}], env={shell!r}, check=True, stderr=1)"
+        self.assertRegex(self.run_script(script), r"(?s)Valid: .*\+500 from")
 
     def test_the_guides_program_of_release_0_2_0_runs(self):
         with tarfile.open(PROJECT / "tools/compatibility/0.2.0.tar.xz") as fixture:

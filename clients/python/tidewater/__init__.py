@@ -1,6 +1,14 @@
 """Pays on a Tidewater chain, and checks every answer against its genesis."""
 
-from ._native import Chain, Payment, Receipt, Transfer
+from ._native import (
+    Chain,
+    Payment,
+    PaymentRequest,
+    Receipt,
+    Transfer,
+    split_tag,
+    with_tag,
+)
 from .client import Balance, Client, Order, ProvenBalance
 from .errors import (
     Duplicate,
@@ -28,6 +36,7 @@ __all__ = [
     "Order",
     "Page",
     "Payment",
+    "PaymentRequest",
     "ProvenBalance",
     "Receipt",
     "Signer",
@@ -37,4 +46,6 @@ __all__ = [
     "Untied",
     "Watch",
     "address_of",
+    "split_tag",
+    "with_tag",
 ]

@@ -1,12 +1,11 @@
 """Talks to a chain through nodes that it does not trust."""
 
-import secrets
 import time
 from collections.abc import AsyncGenerator, AsyncIterable, Iterable
 from dataclasses import dataclass
 
 from . import batches, calls
-from ._native import Chain, Connection, Payment, Receipt, Transfer
+from ._native import Chain, Connection, Payment, PaymentRequest, Receipt, Transfer
 from .errors import Error
 from .keys import Key, Signer
 from .watch import Watch
@@ -17,7 +16,10 @@ _EXPIRY_REUSE_SECONDS = 1.0
 
 @dataclass(frozen=True)
 class Order:
-    """What to pay. `reference` is text of up to 16 bytes, a UUID or 32 hex digits, and is random by default."""
+    """What to pay. `reference` is text of up to 16 bytes, a UUID or 32 hex digits, and is random by default.
+
+    `receiver` may have a tag, which takes the place of the reference.
+    """
 
     receiver: str
     amount: int
@@ -99,7 +101,19 @@ class Client:
 
         If you cancel it, the transfer may still take effect.
         """
-        return await calls.start(self._connection.submit(transfer))
+        return await calls.start(self._connection.submit(transfer, False))
+
+    async def request(self, order: Order) -> PaymentRequest:
+        """Asks for a payment, which can be made for about 77 s. Give each sale its own reference, or none."""
+        return await calls.start(self._connection.request(order.receiver, order.amount, order.reference))
+
+    async def pay_request(self, signer: Key | Signer, request: PaymentRequest) -> Receipt:
+        """Pays unless this account has, and gives the receipt either way. Another chain's request raises `Invalid`.
+
+        It is safe to repeat at any time, from any process, with nothing saved. After `Expired` this account never pays it.
+        """
+        payment = await calls.start(self._connection.prepare_request(signer.address, request))
+        return await calls.start(self._connection.submit(await self._sign_plainly(signer, payment), True))
 
     def submit_many(
         self, transfers: Iterable[Transfer] | AsyncIterable[Transfer]
@@ -146,9 +160,8 @@ class Client:
 
 
 def _payment(signer: Key | Signer, order: Order, expires: int) -> Payment:
-    reference = secrets.token_hex(16) if order.reference is None else order.reference
     return Payment(
-        sender=signer.address, receiver=order.receiver, amount=order.amount, reference=reference, expires=expires
+        sender=signer.address, receiver=order.receiver, amount=order.amount, reference=order.reference, expires=expires
     )
 
 

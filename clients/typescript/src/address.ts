@@ -8,18 +8,28 @@ import { ensure } from "./errors.js";
 import { RECENT_ADDRESSES, remembering } from "./recent.js";
 
 const PREFIX = "tide";
-const CHARACTERS = 63;
+/** Without a tag, and with one. */
+const CHARACTERS = [63, 75];
+
+export const encode = (bytes: Uint8Array): string => bech32m.encode(PREFIX, bech32m.toWords(bytes));
 
 /** The address of an Ed25519 public key. */
 export function addressOf(key: Uint8Array): Address {
   ensure(isBytes(key) && key.length === 32, "Malformed", "a public key is a Uint8Array of 32 bytes");
-  return bech32m.encode(PREFIX, bech32m.toWords(key));
+  return encode(key);
 }
 
 /** The public key of an address. If it is mistyped, this throws `Invalid`, in words for whoever typed it. */
-export const keyOf = (address: string): Uint8Array => decodeOnce(string.read(address)).slice();
+export const keyOf = (address: string): Uint8Array => decodePlain(string.read(address)).slice();
 
-const decodeOnce = remembering(RECENT_ADDRESSES, decode);
+/** The key, and after it any tag. The bytes are shared, so nobody may change them. */
+export const decodePayee = remembering(RECENT_ADDRESSES, decode);
+
+function decodePlain(address: string): Uint8Array {
+  const [key, advice] = [decodePayee(address), "never pay it without its tag"];
+  ensure(key.length === 32, "Malformed", `this address has a tag, and only an account's own serves here; ${advice}`);
+  return key;
+}
 
 function decode(address: string): Uint8Array {
   const rule = (holds: unknown, detail: string) => ensure(holds, "Malformed", detail);
@@ -27,13 +37,14 @@ function decode(address: string): Uint8Array {
   rule(!isHex, "this is hex, which has no checksum to catch a typo; ask for the address that begins with tide1");
   rule(/^tide1/i.test(address), "this is not an address, which begins with tide1");
   rule(
-    address.length === CHARACTERS,
-    "this address is too long or too short: it must have 63 characters; copy it again",
+    CHARACTERS.includes(address.length),
+    "this address is too long or too short: it must have 63 characters, or 75 with a tag; copy it again",
   );
   // The library lowers the case first, which turns a few letters from outside ASCII into plain ones.
   const decoded = /^\w*$/.test(address) ? bech32m.decodeUnsafe(address) : undefined;
   const key = decoded && decoded.prefix === PREFIX ? bech32m.fromWordsUnsafe(decoded.words) : undefined;
-  ensure(key, "Malformed", "this address has a typo; copy it again, and do not guess");
+  const isSound = key && (key.length === 32 || key.subarray(32).some(Boolean));
+  ensure(isSound, "Malformed", "this address has a typo; copy it again, and do not guess");
   return key;
 }
 
@@ -41,7 +52,7 @@ export type Address = string;
 export const Address: Codec<Address> = {
   read(json) {
     const address = string.read(json);
-    decodeOnce(address);
+    decodePlain(address);
     return address.toLowerCase();
   },
   bytes: keyOf,

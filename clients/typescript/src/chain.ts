@@ -14,6 +14,7 @@ import { checkMoney, moneyAfter, type Money } from "./money.js";
 import { checkParametersExist, isKnown, nameOf, neededFor, PROTOCOL } from "./protocol.js";
 import { Amount, readSignature, senderOf, type Order, type RawSignature, type Signer } from "./signing.js";
 import { firstHeightFor } from "./spans.js";
+import { referenceFor, splitTag } from "./tags.js";
 
 const SLOTS_PER_WINDOW = 4;
 const SLOTS_PER_EPOCH = 10_000_000_000;
@@ -38,8 +39,8 @@ const KINDS = [
 ] as const;
 type Kind = (typeof KINDS)[number];
 
-/** A payment, whose sender may be left to its signer. */
-export type Unsigned = Required<Order> & { expires: number; sender?: string };
+/** A payment, whose sender may be left to its signer. It needs a `reference`, unless its receiver has a tag. */
+export type Unsigned = Order & { expires: number; sender?: string };
 
 /** Each transfer's id and signature when that passed. One that was signed here is not checked again to be sent. */
 const wellSigned = new WeakMap<Transfer, string>();
@@ -51,8 +52,9 @@ export function copyTransfer(transfer: Transfer): Transfer {
   return copy;
 }
 
+const DOMAINS = new Map(KINDS.map((kind) => [kind, utf8ToBytes(`tidewater/${kind}`)]));
 const message = (kind: Kind, chainId: Hash, value: Uint8Array) =>
-  join([utf8ToBytes(`tidewater/${kind}`), hexToBytes(chainId), value]);
+  join([DOMAINS.get(kind)!, hexToBytes(chainId), value]);
 
 export const sameBlock = (a: BlockId, b: BlockId): boolean => a.slot === b.slot && a.hash === b.hash;
 
@@ -312,7 +314,14 @@ export class Chain {
 
   #paymentBy(signer: Signer, fields: Unsigned): Payment {
     const [sender, given] = [senderOf(signer), readObject(fields)];
-    const payment = Payment.read({ ...given, sender: given.sender ?? sender, amount: Amount.read(given.amount) });
+    const payee = attempt(() => splitTag(fields.receiver));
+    const tagged = payee?.tag && { receiver: payee.address, reference: referenceFor(payee.tag, fields.reference) };
+    const payment = Payment.read({
+      ...given,
+      ...(tagged || {}),
+      sender: given.sender ?? sender,
+      amount: Amount.read(given.amount),
+    });
     ensure(payment.sender === sender, "BadSignature", "the payment's sender is not this signer");
     checkReceiver(payment.receiver);
     return payment;
@@ -321,13 +330,14 @@ export class Chain {
   #signed(signer: Signer, payment: Payment, signature: RawSignature): Transfer {
     const transfer = { payment, signature: readSignature(signature) };
     if (isAccountOf(signer, payment.sender)) wellSigned.set(transfer, this.transferId(payment) + transfer.signature);
-    ensure(this.isSigned(transfer), "BadSignature", "the signer gave no Ed25519 signature by the key of its address");
+    else
+      ensure(this.isSigned(transfer), "BadSignature", "the signer gave no Ed25519 signature by the key of its address");
     return transfer;
   }
 
   isSigned(transfer: Transfer): boolean {
     const { payment, signature } = Transfer.read(transfer);
-    const message = this.#paymentMessage(payment);
+    const message = this.message("transfer", Payment.bytes(payment));
     const contents = hash(message) + signature;
     if (wellSigned.get(transfer) === contents) return true;
     const isValid = edVerify(signature, message, bytesToHex(keyOf(payment.sender)));

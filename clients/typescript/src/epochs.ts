@@ -96,19 +96,25 @@ function parse(chain: Chain, file: Uint8Array): EpochChangeProof[] {
 /**
  * Adds all the epochs of a file, or none. The file must reach the `trusted` hash, which is some epoch's. That vouches for
  * every change up to there, so their signatures are not checked, and keys that had retired by then can forge no other.
+ *
+ * It gives a digest of what has passed. With that as `checked` and the same `trusted`, a later call checks only the
+ * signatures that have since been added to the file. Guard it like the genesis.
  */
-export function readEpochs(chain: Chain, file: Uint8Array, trusted?: string): void {
+export function readEpochs(chain: Chain, file: Uint8Array, trusted?: string, checked?: string): string {
   const proofs = parse(checkChain(chain), file);
   const hashes = [chain.id, ...proofs.map(({ change }) => hashOf(chain, change))];
   const vouched = trusted === undefined ? 0 : hashes.indexOf(Hash.read(trusted));
   ensure(vouched >= 0, "Untrusted", `the epochs file does not reach the trusted hash: it is behind, or forged`);
+  const digests = [hash(join([MAGIC, Hash.bytes(hashes[vouched]!)]))];
+  for (const proof of proofs) digests.push(hash(join([Hash.bytes(digests.at(-1)!), EpochChangeProof.bytes(proof)])));
+  const spared = Math.max(vouched, checked === undefined ? 0 : digests.indexOf(Hash.read(checked)));
   const trial = chain.atGenesis();
   for (const [place, proof] of proofs.entries()) {
     const number = place + 1;
     const isKnown = JSON.stringify(chain.epochs[number]?.proof) === JSON.stringify(proof);
     try {
       ensure(proof.change.epoch === number, "Gap", `found the change to epoch ${proof.change.epoch}`);
-      trial.addEpoch(epochFrom(trial, proof, isKnown || number <= vouched));
+      trial.addEpoch(epochFrom(trial, proof, isKnown || number <= spared));
     } catch (error) {
       if (error instanceof Invalid) error.message += `, in change ${number} of the epochs file`;
       throw error;
@@ -117,6 +123,7 @@ export function readEpochs(chain: Chain, file: Uint8Array, trusted?: string): vo
   // A rival comes before anything that is new.
   for (const epoch of trial.epochs) chain.addEpoch(epoch);
   Present.of(chain).onBegun(chain.epochs[vouched]!);
+  return digests.at(-1)!;
 }
 
 /** The epochs file of all that `chain` knows. Keep it, and only ever extend it. */

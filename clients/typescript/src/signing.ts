@@ -2,11 +2,13 @@
 
 import { bytesToHex, isBytes } from "@noble/hashes/utils.js";
 import { closed, money, optional, type Codec } from "./codec.js";
+import { checkReceiver } from "./crypto.js";
 import { ensure } from "./errors.js";
-import { Address, Reference, Signature } from "./formats.js";
+import { Address, Reference, Signature, type Payment } from "./formats.js";
+import { Payee, referenceFor } from "./tags.js";
 
 export interface Order {
-  /** An address, `tide1…`. A mistyped one is refused. */
+  /** An address, `tide1…`. It may have a tag, which takes the place of the reference. A mistyped one is refused. */
   receiver: string;
   /** In the chain's smallest unit. A `number` must be below 2^53, for a larger one may have been rounded already. */
   amount: bigint | number | string;
@@ -36,7 +38,14 @@ export const Amount: Codec<string> = {
   bytes: money.bytes,
 };
 
-export const Order = closed({ receiver: Address, amount: Amount, reference: optional(Reference) });
+const Order = closed({ receiver: Payee, amount: Amount, reference: optional(Reference) });
+
+/** The terms of a new payment, with any tag in its reference. */
+export function readOrder(order: Order): Pick<Payment, "receiver" | "amount" | "reference"> {
+  const { receiver, amount, reference } = Order.read(order);
+  checkReceiver(receiver.address);
+  return { receiver: receiver.address, amount, reference: referenceFor(receiver.tag, reference) };
+}
 
 export function senderOf(signer: Signer): Address {
   ensure(typeof signer?.sign === "function", "Malformed", "expected an Account, or an object with address and sign");

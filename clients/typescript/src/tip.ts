@@ -293,9 +293,14 @@ export class Tip {
     const { till } = this.validators.options;
     const lifeMs = till ? TILL_VALIDITY_MS : VALIDITY_BLOCKS * beatMs(chain, chain.epochs[0]!);
     const least = till ? blocksIn(chain, floor, missedMs) + LEAST_TILL_BLOCKS : 0;
-    // A validator that is a little behind may still have an earlier epoch's replay window.
+    return Math.floor(Math.min(Math.max(least, blocksIn(chain, floor, lifeMs + missedMs)), this.longestValidity));
+  }
+
+  /** In blocks. A validator that is a little behind may still have an earlier epoch's replay window. */
+  get longestValidity(): number {
+    const { chain, floor } = this;
     const windowAt = (height: number) => chain.epochAtHeight(Math.max(0, height)).parameters.replay_window;
     const window = Math.min(windowAt(floor), windowAt(floor - Math.floor(windowAt(floor) / 8)));
-    return Math.floor(Math.min(Math.max(least, blocksIn(chain, floor, lifeMs + missedMs)), (window * 3) / 4));
+    return Math.floor((window * 3) / 4);
   }
 }

@@ -117,6 +117,24 @@ export function epochSuite(vectors: any): Suite {
           equal(hex(epochsFile(chain)), file);
         }),
       ),
+    async "a digest spares only the very bytes that have passed, under the same trusted hash"() {
+      const [file, checked] = [fileOf(proofs), readEpochs(fresh(), fileOf(proofs.slice(0, 1)))];
+      const withSwappedSums = (at: number) => {
+        const changed = structuredClone(proofs);
+        const votesOf = (it: any) => (it.block.reconfiguration ?? it.block.suffix).finality.one_round.votes;
+        votesOf(changed[at]).signature = changed[at].change.approved.present.signature;
+        return fileOf(changed);
+      };
+      const chain = fresh();
+      equal(
+        [readEpochs(chain, file, undefined, checked), hex(epochsFile(chain))],
+        [readEpochs(fresh(), file), hex(file)],
+      );
+      for (const at of [0, 1])
+        await fails(() => readEpochs(fresh(), withSwappedSums(at), undefined, checked), "BadSignature");
+      const onTrust = readEpochs(fresh(), withSwappedSums(0), epochs[1].hash);
+      await fails(() => readEpochs(fresh(), withSwappedSums(0), undefined, onTrust), "BadSignature");
+    },
     async "a rival file changes nothing, and nor does a shorter one"() {
       const rival = vectors.epoch_changes.find((it: any) => it.error === "Rival").input.proof;
       const other = fresh();

@@ -23,6 +23,7 @@ const readJson = async (path: string) => JSON.parse(await readFile(path, "utf8")
 export const readVectors = async () => ({
   ...(await readJson(join(PROJECT, "docs/vectors.json"))),
   history: await readJson(join(PROJECT, "docs/history-vectors.json")),
+  requests: await readJson(join(PROJECT, "docs/request-vectors.json")),
 });
 
 export async function serve(test: TestContext, listener: RequestListener): Promise<string> {

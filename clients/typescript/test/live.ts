@@ -7,7 +7,11 @@ import {
   Client,
   Expired,
   Invalid,
+  isPaidBy,
+  readRequest,
   referenceOf,
+  tagOf,
+  withTag,
   Unanswered,
   verifyReceipt,
   verifyStatement,
@@ -16,6 +20,7 @@ import {
   type Statement,
   type Transfer,
 } from "../src/index.js";
+import { addressOfWallet, makeKeys, signerOf } from "../examples/cold-wallet.js";
 import { standsFor } from "../src/distinct.js";
 import { equal, fails, nameOf, type Suite } from "./expect.js";
 
@@ -181,6 +186,33 @@ export function liveSuite({ genesis, key, apis, follower, liar }: Network, signa
       equal((await till.submit(funded)).transfer, funded);
     },
     ...Object.fromEntries(forgeries),
+    async "a request is paid once, whoever scans and signs it, and one that is far ahead not at all"() {
+      const shop = stranger().address;
+      const uri = await honest.request({ receiver: withTag(shop, 7), amount: 700n });
+      const hedging = { address: alice.address, sign: (message: Uint8Array) => alice.signHedged(message) };
+      const scan = (signer: typeof hedging) => new Client(new Chain(genesis, chain.id), apis).payRequest(signer, uri);
+      const receipts = [...(await Promise.all([alice, hedging, hedging].map(scan))), await scan(alice)];
+      for (const it of receipts) equal([isPaidBy(chain, uri, it), tagOf(it.transfer.payment.reference)], [true, 7n]);
+      const expiring = (height: number) => uri.replace(/expires=\d+/, `expires=${height}`);
+      await fails(() => honest.payRequest(alice, expiring(readRequest(uri).expires + 100_000)), "FarExpiry");
+      await fails(() => honest.payRequest(alice, expiring(1)), "Expired");
+      equal((await honest.balance(shop)).balance, 700n);
+    },
+    async "any two officers of a cold wallet pay a request, once, and one alone signs nothing"() {
+      const [keys, hot] = [makeKeys(["ana", "bo", "cy"], 2), stranger().address];
+      await honest.submit(await honest.sign(alice, { receiver: addressOfWallet(keys[0]!), amount: 5000n }));
+      const uri = await honest.request({ receiver: hot, amount: 700n });
+      await fails(() => honest.payRequest(signerOf(keys.slice(2)), uri), "Error");
+      for (const present of [keys.slice(0, 2), keys.slice(1)]) await honest.payRequest(signerOf(present), uri);
+      equal((await honest.balance(hot)).balance, 700n);
+    },
+    async "equal withdrawals to one tag are each paid"() {
+      const [shop, clients] = [stranger().address, [0, 1].map(() => new Client(new Chain(genesis, chain.id), apis))];
+      const order = { receiver: withTag(shop, 7), amount: 700n };
+      const signer = { address: alice.address, sign: (message: Uint8Array) => alice.sign(message) };
+      await Promise.all(clients.map(async (client) => client.submit(await client.sign(signer, order))));
+      equal((await honest.balance(shop)).balance, 1400n);
+    },
     async "a liar alone yields no receipt"() {
       const client = new Client(chain, [`${liar}/invented-claim`], { timeoutMs: 500 });
       await fails(async () => client.submit(await sign()), "Unanswered");

@@ -17,6 +17,7 @@ import { cases, equal, fails, nameOf, type Suite } from "./expect.js";
 import { historySuite } from "./history.js";
 import { moneySuite } from "./money.js";
 import { protocolSuite } from "./protocols.js";
+import { requestSuite } from "./requests.js";
 import { blsKeyGen } from "./secrets.js";
 
 export function vectorSuite(vectors: any): Suite {
@@ -27,6 +28,7 @@ export function vectorSuite(vectors: any): Suite {
     ...moneySuite(vectors),
     ...protocolSuite(vectors),
     ...historySuite(vectors.history),
+    ...requestSuite(chain, new Account(keys.account_seed), vectors.requests),
     keys() {
       const secret = (role: string) =>
         sha256(join([utf8ToBytes(`tidewater/key/${role}`), hexToBytes(keys.validator_seed)]));

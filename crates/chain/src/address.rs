@@ -1,16 +1,21 @@
 //! An account's address, and the one way to write it.
 
 use std::fmt;
+use std::num::NonZeroU64;
 use std::str::FromStr;
 
+use bech32::primitives::decode::CheckedHrpstring;
 use bech32::{Bech32m, ByteIterExt, Checksum, Fe32IterExt, Hrp};
 use borsh::{BorshDeserialize, BorshSerialize};
 use curve25519_dalek::edwards::CompressedEdwardsY;
 
-const PREFIX: Hrp = Hrp::parse_unchecked("tide");
+pub(crate) const PREFIX: Hrp = Hrp::parse_unchecked("tide");
 
 /// The prefix, a "1", 52 characters for the key and 6 for the checksum.
 const CHARACTERS: usize = 63;
+
+/// The prefix, a "1", 64 characters for the key and the tag, and 6 for the checksum.
+const TAGGED_CHARACTERS: usize = 75;
 
 /// An account's Ed25519 public key.
 ///
@@ -42,11 +47,16 @@ pub enum BadAddress {
     #[error("this is not an address, which begins with tide1")]
     Prefix,
     /// It is too long or too short.
-    #[error("this address is too long or too short: it must have 63 characters; copy it again")]
+    #[error(
+        "this address is too long or too short: it must have 63 characters, or 75 with a tag; copy it again"
+    )]
     Length,
     /// It fails its checksum, or is not how any key is written.
     #[error("this address has a typo; copy it again, and do not guess")]
     Typo,
+    /// It is a [`crate::Payee`], whose tag would be lost.
+    #[error("this address has a tag, and only an account's own serves here; never pay it without its tag")]
+    Tagged,
 }
 
 /// Why no client pays an address.
@@ -110,7 +120,11 @@ impl FromStr for Address {
             let is_hex = const_hex::decode_to_array::<_, 32>(text).is_ok();
             return Err(if is_hex { BadAddress::Hex } else { BadAddress::Prefix });
         }
-        Err(if text.chars().count() == CHARACTERS { BadAddress::Typo } else { BadAddress::Length })
+        Err(match text.chars().count() {
+            TAGGED_CHARACTERS if decode_tagged(text).is_some() => BadAddress::Tagged,
+            CHARACTERS | TAGGED_CHARACTERS => BadAddress::Typo,
+            _ => BadAddress::Length,
+        })
     }
 }
 
@@ -149,6 +163,14 @@ fn decode(text: &str) -> Option<Address> {
     // The last character of the key has four spare bits. They are zero, so that a key has one spelling.
     let is_sound = marks & other_case == 0 && key[32] >> 4 == 0;
     (is_sound && residue(START, &values) == Bech32m::TARGET_RESIDUE).then_some(Address(*key.first_chunk()?))
+}
+
+/// The address and the tag that `text` spells.
+pub(crate) fn decode_tagged(text: &str) -> Option<(Address, NonZeroU64)> {
+    let checked = CheckedHrpstring::new::<Bech32m>(text).ok().filter(|it| it.hrp() == PREFIX)?;
+    let bytes = Vec::from_iter(checked.byte_iter());
+    let (&key, tag) = bytes.split_first_chunk().filter(|_| text.len() == TAGGED_CHARACTERS)?;
+    Some((Address(key), NonZeroU64::new(u64::from_be_bytes(tag.try_into().ok()?))?))
 }
 
 /// The checksum's polynomial after it has taken the low five bits of each of `values`.

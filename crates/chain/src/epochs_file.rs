@@ -1,5 +1,7 @@
 //! The epochs file: a chain's id, and the proofs of its epoch changes in order.
 
+use std::collections::BTreeSet;
+
 use borsh::{BorshDeserialize, BorshSerialize};
 
 use crate::{Chain, Epoch, EpochChangeProof, EpochError, EpochNumber, Hash, Verifier};
@@ -8,6 +10,26 @@ const MAGIC: &[u8] = b"tidewater/epochs";
 
 /// How a change that is not taken on trust is checked.
 type Check = fn(&Chain, EpochChangeProof, &dyn Verifier) -> Result<Epoch, EpochError>;
+
+/// The proofs of changes whose signatures a reader has checked, each by a hash of the chain's id and all its bytes. A proof names the
+/// epoch before it, so it would pass again. What a trusted hash has spared its check is not among them. Guard it like the genesis.
+#[derive(Debug, Clone, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct CheckedChanges(BTreeSet<Hash>);
+
+impl CheckedChanges {
+    /// Adds the epoch of `proof`, if it has passed before or passes `check`. A succession has no signature that could pass.
+    fn extend(&mut self, chain: &Chain, proof: EpochChangeProof, check: Check) -> Result<bool, EpochError> {
+        let bytes = borsh::to_vec(&proof).expect("writing to memory cannot fail");
+        let name = Hash::of(&[b"tidewater/checked change", &chain.id().0, &bytes]);
+        if self.0.contains(&name) {
+            return chain.extend_on_trust(proof);
+        }
+        let is_signed = proof.change.succeeds.is_none();
+        let is_new = chain.add_epoch(check(chain, proof, chain)?)?;
+        self.0.extend(is_signed.then_some(name));
+        Ok(is_new)
+    }
+}
 
 /// Why an epochs file is refused.
 #[derive(Debug, Clone, PartialEq, Eq, thiserror::Error)]
@@ -57,18 +79,34 @@ impl Chain {
     /// A file cannot say that its last change has yet to take effect, so that counts as [begun](Self::on_begun), unless
     /// [dates show otherwise](Self::is_boundary_to_come).
     pub fn read_epochs(&self, file: &[u8], trusted: Option<Hash>) -> Result<(), EpochsFileError> {
-        self.read_with(file, trusted, Self::check_change)
+        self.read_epochs_sparing(file, trusted, &mut CheckedChanges::default())
+    }
+
+    /// The same, with no signature checked of the changes that have been `checked`. It adds those that it checks.
+    pub fn read_epochs_sparing(
+        &self,
+        file: &[u8],
+        trusted: Option<Hash>,
+        checked: &mut CheckedChanges,
+    ) -> Result<(), EpochsFileError> {
+        self.read_with(file, trusted, Self::check_change, checked)
     }
 
     /// The same for a file that this reader has made. All signatures are checked, and a succession passes, for it has had its hash.
-    pub fn read_own_epochs(&self, file: &[u8]) -> Result<(), EpochsFileError> {
-        self.read_with(file, None, Self::check_vouched_change)
+    pub fn read_own_epochs(&self, file: &[u8], checked: &mut CheckedChanges) -> Result<(), EpochsFileError> {
+        self.read_with(file, None, Self::check_vouched_change, checked)
     }
 
-    fn read_with(&self, file: &[u8], trusted: Option<Hash>, check: Check) -> Result<(), EpochsFileError> {
+    fn read_with(
+        &self,
+        file: &[u8],
+        trusted: Option<Hash>,
+        check: Check,
+        checked: &mut CheckedChanges,
+    ) -> Result<(), EpochsFileError> {
         let proofs = self.parse_epochs(file)?;
         let last = proofs.len() as EpochNumber;
-        self.add_changes(proofs, trusted, check)?;
+        self.add_changes(proofs, trusted, check, checked)?;
         self.epochs().filter(|it| Some(it.hash) == trusted).for_each(|it| self.on_begun(it.number));
         self.on_listed(last);
         Ok(())
@@ -79,6 +117,7 @@ impl Chain {
         proofs: Vec<EpochChangeProof>,
         trusted: Option<Hash>,
         check: Check,
+        checked: &mut CheckedChanges,
     ) -> Result<(), EpochsFileError> {
         let hashes = std::iter::once(self.id()).chain(proofs.iter().map(|it| it.change.hash(&self.id())));
         let vouched_for = match trusted {
@@ -89,11 +128,12 @@ impl Chain {
         };
         let trial = self.at_genesis();
         for (number, proof) in (1..).zip(proofs) {
-            let is_known = self.epoch(number.into()).is_some_and(|it| it.proof.as_deref() == Some(&proof));
-            let added = match proof.change.epoch == number {
-                true if is_known || number as usize <= vouched_for => trial.extend_on_trust(proof),
-                true => check(&trial, proof, &trial).and_then(|epoch| trial.add_epoch(epoch)),
-                false => Err(EpochError::Gap(proof.change.epoch)),
+            let follows = proof.change.approved.proposal.previous == trial.latest_epoch().hash;
+            let added = match self.epoch(number.into()).filter(|it| it.proof.as_deref() == Some(&proof)) {
+                _ if proof.change.epoch != number => Err(EpochError::Gap(proof.change.epoch)),
+                Some(known) if follows => trial.add_epoch(known.clone()),
+                _ if number as usize <= vouched_for => trial.extend_on_trust(proof),
+                _ => checked.extend(&trial, proof, check),
             };
             added.map_err(|error| EpochsFileError::Invalid(number, error))?;
         }
@@ -113,7 +153,7 @@ impl Chain {
     pub fn reread_epochs(&self, file: &[u8]) -> Result<&Epoch, EpochsFileError> {
         let proofs = self.parse_epochs(file)?;
         let (last, trusted) = (proofs.len(), proofs.last().map(|it| it.change.approved.proposal.previous));
-        self.add_changes(proofs, trusted, Self::check_vouched_change)?;
+        self.add_changes(proofs, trusted, Self::check_vouched_change, &mut CheckedChanges::default())?;
         Ok(self.epoch(last as u64).expect("it has just been read"))
     }
 

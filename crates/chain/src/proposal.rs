@@ -238,8 +238,9 @@ impl Proposal {
 
     /// Those who leave keep their links for a while, so their keys count too.
     fn check_keys(&self, chain: &Chain, epoch: &Epoch) -> Result<(), ProposalError> {
-        let present = epoch.committee.ids().filter_map(|id| epoch.committee.entry(id));
-        let mut keys: HashSet<_> = present.flat_map(Entry::keys).collect();
+        let new = BTreeSet::from_iter(self.entries().flat_map(Entry::keys));
+        let present = epoch.committee.entries().flat_map(|(_, entry)| entry.keys());
+        let mut keys = BTreeSet::from_iter(present.filter(|key| new.contains(key)));
         for entry in self.entries() {
             if !entry.keys().into_iter().all(|key| keys.insert(key)) || chain.has_had(&entry.vote_key, epoch)
             {

@@ -6,7 +6,7 @@ use std::ops::RangeInclusive;
 
 use anyhow::{Result, ensure};
 use clap::{ArgMatches, Command, Parser};
-use tidewater_chain::{Hash, Height, TransferId};
+use tidewater_chain::{Hash, Height, PaymentRequest};
 use tidewater_node::secrets;
 
 use crate::output;
@@ -38,7 +38,7 @@ fn without_variables_values(command: Command) -> Command {
 fn suspect_values(matches: &ArgMatches) {
     for id in matches.ids().map(clap::Id::as_str) {
         let is_public =
-            matches.try_get_many::<Hash>(id).is_ok() || matches.try_get_many::<TransferId>(id).is_ok();
+            matches.try_get_many::<Hash>(id).is_ok() || matches.try_get_many::<PaymentRequest>(id).is_ok();
         for value in matches.get_raw(id).into_iter().flatten().filter(|_| !is_public) {
             secrets::suspect(&value.to_string_lossy());
         }

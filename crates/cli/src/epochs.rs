@@ -76,7 +76,8 @@ pub(crate) fn save(epochs: &Epochs, path: &Path, source: &Path) -> Result<()> {
     }
     let (chain, bytes) = (epochs.chain(), epochs.chain().epochs_file());
     // Signatures that a trusted hash or an earlier run has spared us must hold for whoever gets the file.
-    chain.at_genesis().read_own_epochs(&bytes).map_err(escaped).with_context(|| {
+    let recheck = |checked: &mut _| chain.at_genesis().read_own_epochs(&bytes, checked);
+    crate::checked::with_changes(chain, recheck).map_err(escaped).with_context(|| {
         let spared =
             BTreeSet::from_iter(trust::remembered(chain).into_iter().chain([source.into(), path.into()]));
         let names = Vec::from_iter(spared.iter().filter(|it| it.exists()).map(|it| it.display().to_string()));

@@ -7,7 +7,7 @@ use rustls_pki_types::SubjectPublicKeyInfoDer;
 use rustls_pki_types::pem::PemObject;
 use serde::{Deserialize, Serialize};
 use serde_json::json;
-use tidewater_chain::{AccountKey, Address, Entry, LinkKey, UnixMs, ValidatorKeys};
+use tidewater_chain::{AccountKey, Address, Entry, LinkKey, Payee, Tag, UnixMs, ValidatorKeys};
 use tidewater_node::{ValidatorKey, read_seed, wall_clock_ms, write_seed};
 
 use crate::files;
@@ -53,27 +53,36 @@ impl Keygen {
     }
 }
 
-/// Print the address of an account's key, or of a public key
+/// Print the address of an account's key, or of a public key, perhaps with a customer's tag
 #[derive(clap::Args)]
 #[command(
-    after_help = "Examples:\n  tidewater address alice.key\n  tidewater address --public-key treasury.der"
+    after_help = "Examples:\n  tidewater address alice.key\n  tidewater address --public-key treasury.der\n  \
+    tidewater address --of \"$exchange\" --tag 42"
 )]
 pub(crate) struct ShowAddress {
     /// The account's key file
-    #[arg(required_unless_present = "public_key")]
+    #[arg(required_unless_present_any = ["public_key", "of"])]
     key: Option<PathBuf>,
     /// An Ed25519 public key in DER, as `pkcs11-tool` and key services export it, or in PEM
     #[arg(long, value_name = "FILE", conflicts_with = "key")]
     public_key: Option<PathBuf>,
+    /// An address, in place of its key. Any tag that it has is taken off
+    #[arg(long, value_name = "ADDRESS", value_parser = parse_payee, conflicts_with_all = ["key", "public_key"])]
+    of: Option<Payee>,
+    /// A number from 1 on, which every payment to the printed address carries
+    #[arg(long, value_name = "NUMBER")]
+    tag: Option<Tag>,
 }
 
 impl ShowAddress {
     pub(crate) fn run(self, out: Output) -> Result<()> {
-        let address = match self.key {
-            Some(key) => account_key(&key)?.address(),
-            None => read_public_key(&self.public_key.expect("one of the two is required"))?,
+        let address = match (self.key, self.of) {
+            (Some(key), _) => account_key(&key)?.address(),
+            (_, Some(payee)) => payee.address,
+            _ => read_public_key(&self.public_key.expect("one of the three is required"))?,
         };
-        out.show(&address.to_string(), &json!({ "address": address }))
+        let text = Payee { address, tag: self.tag }.to_string();
+        out.show(&text, &json!({ "address": text }))
     }
 }
 
@@ -134,6 +143,11 @@ fn read_public_key(path: &Path) -> Result<Address> {
 
 pub(crate) fn parse_receiver(text: &str) -> Result<Address> {
     check_receiver(text.parse()?)
+}
+
+pub(crate) fn parse_payee(text: &str) -> Result<Payee> {
+    let payee: Payee = text.parse()?;
+    check_receiver(payee.address).map(|_| payee)
 }
 
 pub(crate) fn check_receiver(address: Address) -> Result<Address> {

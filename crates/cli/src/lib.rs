@@ -24,6 +24,7 @@ mod payout;
 mod proposal;
 mod query;
 mod renew;
+mod request;
 mod restore;
 mod sign;
 mod signals;
@@ -87,6 +88,7 @@ struct Cli {
 enum Command {
     Devnet(devnet::Devnet),
     Transfer(transfer::Pay),
+    Request(request::Request),
     Pay(payout::Payout),
     Sign(sign::Sign),
     Attach(sign::Attach),
@@ -157,6 +159,7 @@ impl Command {
             Self::Transfer(command) => {
                 block_on(async { Ok(command.run(out).await) }).map_err(Failure::unfinished)?
             }
+            Self::Request(command) => block_on(command.run(out)),
             Self::Pay(command) => command.run(out),
             Self::Sign(command) => command.run(),
             Self::Attach(command) => command.run(),

@@ -5,8 +5,8 @@ use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result};
 use base64::prelude::{BASE64_STANDARD, Engine};
-use tidewater_chain::{Address, Payment, Reference, Signature};
-use tidewater_client::{attach, message_to_sign, parse_reference};
+use tidewater_chain::{Address, Payee, Payment, Reference, Signature};
+use tidewater_client::{attach, message_to_sign, parse_reference, reference_for};
 
 use crate::files::{self, GenesisFile};
 use crate::keys;
@@ -17,9 +17,9 @@ use crate::trust::Trust;
 /// Who is paid, and how much.
 #[derive(clap::Args)]
 pub(crate) struct Order {
-    /// The receiver, which begins with tide1
-    #[arg(long, value_name = "ADDRESS", value_parser = keys::parse_receiver)]
-    pub(crate) to: Address,
+    /// The receiver, which begins with tide1 and may have a tag
+    #[arg(long, value_name = "ADDRESS", value_parser = keys::parse_payee, required = true)]
+    to: Option<Payee>,
     /// How much: a whole number of the smallest unit, or a sum with the chain's currency, such as "12.50 USD"
     #[arg(long, required = true)]
     pub(crate) amount: Option<TypedAmount>,
@@ -29,9 +29,10 @@ pub(crate) struct Order {
 }
 
 impl Order {
-    /// The one given, or a new one at each call.
-    pub(crate) fn reference(&self) -> Reference {
-        self.reference.unwrap_or_else(|| Reference(rand::random()))
+    /// The receiver, with the reference that is given, or a new one at each call.
+    pub(crate) fn destination(&self) -> Result<(Address, Reference)> {
+        let payee = self.to.expect("it is required without --request");
+        Ok((payee.address, reference_for(&payee, self.reference)?))
     }
 }
 
@@ -77,13 +78,9 @@ impl Sign {
         let chain = self.trust.offline(&self.genesis)?;
         let (chain_id, amount) =
             (chain.id(), self.order.amount.as_ref().expect("it is required").units(chain.currency())?);
-        let payment_by = |sender| Payment {
-            sender,
-            receiver: self.order.to,
-            amount,
-            reference: self.order.reference(),
-            expires: self.expires.get(),
-        };
+        let (receiver, reference) = self.order.destination()?;
+        let payment_by =
+            |sender| Payment { sender, receiver, amount, reference, expires: self.expires.get() };
         if let (Some(sender), Some(path)) = (self.from, &self.message) {
             let payment = payment_by(sender);
             files::create(path, &message_to_sign(&chain_id, &payment))?;

@@ -6,15 +6,14 @@ use std::time::Duration;
 use anyhow::{Context, Result, anyhow, ensure};
 use serde_json::json;
 use tidewater_api::{Code, Position};
-use tidewater_chain::{Address, BlockTime, Height, Money, Payment, Receipt, Reference, Transfer, UnixMs};
+use tidewater_chain::{BlockTime, Height, Money, Payee, Payment, Receipt, Reference, Transfer, UnixMs};
 use tidewater_client::{Client, Error, Fault, parse_reference, reference_text};
 
 use crate::connection::Connection;
 use crate::output::{self, Output, spinner};
 use crate::{dates, table};
 
-const COLUMNS: &str =
-    "height,index,time,id,counterparty,amount,balance,reference,earliest_time,latest_time,fee,reference_hex";
+const COLUMNS: &str = "height,index,time,id,counterparty,amount,balance,reference,earliest_time,latest_time,fee,tag,reference_hex";
 /// `--newest` reads so many blocks first, and then ever more at a time until a step has so many rows.
 const FIRST_STEP_BLOCKS: Height = 4;
 const ROWS_PER_STEP: usize = 4096;
@@ -31,8 +30,9 @@ const BUSY_PAUSES_S: [u64; 5] = [1, 2, 4, 8, 16];
     tidewater statement ADDRESS --since 2027-01-01 --until 2027-01-31 --csv > january.csv"
 )]
 pub(crate) struct ListTransfers {
-    /// The account
-    address: Address,
+    /// The account. With a tag, only the payments to that tag are listed, with the whole account's balance
+    #[arg(value_name = "ADDRESS")]
+    account: Payee,
     /// Where to begin: a block's height, or HEIGHT.INDEX. It is not a date
     #[arg(long, value_name = "POSITION", default_value = "1")]
     from: Position,
@@ -74,9 +74,9 @@ impl ListTransfers {
         ensure!(self.until.is_none() || self.since < self.until, "--since must be before --until");
         let client = self.connection.client()?;
         // Receipts cannot be out of date, so a follower that is cut off still lists those that it has.
-        let (account, doubt) = match patiently(|| client.balance(&self.address)).await {
+        let (account, doubt) = match patiently(|| client.balance(&self.account.address)).await {
             Ok(account) => (account, None),
-            Err(error) => (client.balance_since(&self.address, 0).await?, Some(error)),
+            Err(error) => (client.balance_since(&self.account.address, 0).await?, Some(error)),
         };
         let listed = self.list(&client, account.height, account.balance, out).await;
         let reached =
@@ -94,7 +94,7 @@ impl ListTransfers {
         let mut first = self.from.max(Position::start_of(1));
         if first.height > through + 1 {
             // This says how far the followers have come.
-            client.statement(&self.address, first).await?;
+            client.statement(&self.account.address, first).await?;
         }
         if let Some(since) = self.since {
             first = first.max(Position::start_of(
@@ -137,7 +137,8 @@ impl ListTransfers {
         let _spinner = (!out.json).then(|| spinner("Reading the statement"));
         while from.height <= through {
             let receipts;
-            (receipts, from) = patiently(|| client.statement_through(&self.address, from, through)).await?;
+            (receipts, from) =
+                patiently(|| client.statement_through(&self.account.address, from, through)).await?;
             for receipt in receipts {
                 let (payment, time) = (receipt.transfer.payment, receipt.block.header.time);
                 change += self.change(client.chain().money_at(receipt.block.header.height), &payment);
@@ -163,14 +164,17 @@ impl ListTransfers {
     }
 
     fn is_listed(&self, receipt: &Receipt) -> bool {
+        let Payment { receiver, reference, .. } = receipt.transfer.payment;
         let period = self.since.unwrap_or(0)..self.until.unwrap_or(UnixMs::MAX);
         period.contains(&receipt.block.header.time.unix_ms)
-            && self.reference.is_none_or(|it| it == receipt.transfer.payment.reference)
+            && self.reference.is_none_or(|it| it == reference)
+            && (self.account.tag.is_none()
+                || self.account == Payee { address: receiver, tag: reference.tag() })
     }
 
     /// What `payment` does to the account's balance.
     fn change(&self, money: &Money, payment: &Payment) -> i128 {
-        if money.is_issuer(&self.address) {
+        if money.is_issuer(&self.account.address) {
             0
         } else {
             self.amount(payment) - i128::from(self.fee(money, payment))
@@ -178,12 +182,12 @@ impl ListTransfers {
     }
 
     fn fee(&self, money: &Money, payment: &Payment) -> u64 {
-        if payment.sender == self.address { money.fee_from(&self.address) } else { 0 }
+        if payment.sender == self.account.address { money.fee_from(&self.account.address) } else { 0 }
     }
 
     /// What the account receives, less what it sends.
     fn amount(&self, payment: &Payment) -> i128 {
-        let share = |party| if party == self.address { i128::from(payment.amount) } else { 0 };
+        let share = |party| if party == self.account.address { i128::from(payment.amount) } else { 0 };
         share(payment.receiver) - share(payment.sender)
     }
 
@@ -193,7 +197,7 @@ impl ListTransfers {
             Row::Entry { position, time, transfer, change } => (position, time, transfer, opening + change),
         };
         // No transfer shows a fee account's income.
-        let earns_fees = client.chain().epochs().any(|it| it.money.fee_account == Some(self.address));
+        let earns_fees = client.chain().epochs().any(|it| it.money.fee_account == Some(self.account.address));
         let fee = self.fee(client.chain().money_at(position.height), &transfer.payment);
         ensure!(
             earns_fees || opening >= 0 && balance >= 0,
@@ -203,7 +207,7 @@ impl ListTransfers {
         let (id, date) = (transfer.id(&client.chain().id()), dates::date(time.unix_ms));
         if !self.csv {
             let amount = crate::money::shown(amount, client.chain().currency());
-            let movement = match (sender == self.address, receiver == self.address) {
+            let movement = match (sender == self.account.address, receiver == self.account.address) {
                 (true, true) => format!("{amount} to itself"),
                 (true, false) => format!("-{amount} to {receiver}"),
                 (false, _) => format!("+{amount} from {sender}"),
@@ -223,13 +227,14 @@ impl ListTransfers {
             position.index.to_string(),
             date,
             id.to_string(),
-            (if sender == self.address { receiver } else { sender }).to_string(),
+            (if sender == self.account.address { receiver } else { sender }).to_string(),
             self.amount(&transfer.payment).to_string(),
             if earns_fees { String::new() } else { balance.to_string() },
             table::reference_cell(&reference),
             dates::date(earliest),
             dates::date(latest),
             fee.to_string(),
+            reference.tag().map(|tag| format!("'{tag}")).unwrap_or_default(),
             // A spreadsheet would take some for numbers, and all must have one form.
             format!("'{reference}"),
         ])?;

@@ -50,7 +50,7 @@ pub(crate) fn write(rows: &[Row]) -> String {
         table.write_record(["address", "reference", "amount"])?;
         for row in rows {
             let reference = row.reference.as_ref().map(reference_cell).unwrap_or_default();
-            table.write_record([row.address.to_string(), reference, row.amount.to_string()])?;
+            table.write_record([row.payee().to_string(), reference, row.amount.to_string()])?;
         }
         Ok(String::from_utf8(table.into_inner()?)?)
     };

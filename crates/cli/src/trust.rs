@@ -4,9 +4,10 @@ use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
 use anyhow::{Context, Result, ensure};
-use tidewater_chain::{Chain, EpochsFileError, Hash};
+use tidewater_chain::{Chain, CheckedChanges, EpochsFileError, Hash};
 use tidewater_client::Epochs;
 
+use crate::checked;
 use crate::files::{self, GenesisFile};
 use crate::output::{escaped, quote};
 
@@ -15,7 +16,7 @@ pub(crate) const EPOCHS_FILE: &str = "epochs.bin";
 
 /// Where this program keeps the epochs that it has seen begin.
 pub(crate) fn remembered(chain: &Chain) -> Option<PathBuf> {
-    Some(crate::checked::state_folder()?.join(format!("{}.epochs", chain.id())))
+    Some(checked::state_folder()?.join(format!("{}.epochs", chain.id())))
 }
 
 #[derive(clap::Args)]
@@ -57,7 +58,9 @@ impl Trust {
         if let Some(file) = remembered(&chain) {
             epochs = epochs.remembered_in(file).map_err(escaped)?;
         }
-        files.into_iter().try_for_each(|path| read(&epochs, path.as_ref()))?;
+        checked::with_changes(&chain, |checked| {
+            files.into_iter().try_for_each(|path| read_sparing(&epochs, path.as_ref(), checked))
+        })?;
         Ok(epochs)
     }
 
@@ -82,7 +85,11 @@ impl Trust {
 
 /// Adds the epochs of the file at `path`.
 pub(crate) fn read(epochs: &Epochs, path: &Path) -> Result<()> {
-    match epochs.read(&files::read_bytes(path)?) {
+    checked::with_changes(epochs.chain(), |checked| read_sparing(epochs, path, checked))
+}
+
+fn read_sparing(epochs: &Epochs, path: &Path, checked: &mut CheckedChanges) -> Result<()> {
+    match epochs.read_sparing(&files::read_bytes(path)?, checked) {
         // Nothing of it is taken, and a node may have the rest.
         Err(EpochsFileError::Untrusted(_)) => Ok(()),
         outcome => outcome.map_err(escaped).with_context(|| path.display().to_string()),

@@ -8,8 +8,8 @@ use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 use parking_lot::Mutex;
 use tidewater_api::{Code, Status};
 use tidewater_chain::{
-    Chain, Epoch, EpochChangeProof, EpochError, EpochNumber, EpochsFileError, Finality, FinalityProof, Hash,
-    Header, Height, ProofError, Slot, epoch_of,
+    Chain, CheckedChanges, Epoch, EpochChangeProof, EpochError, EpochNumber, EpochsFileError, Finality,
+    FinalityProof, Hash, Header, Height, ProofError, Slot, epoch_of,
 };
 use tokio::time::timeout;
 
@@ -75,6 +75,11 @@ impl Epochs {
 
     /// Adds the epochs of a `file`, or none. It must reach the trusted hash, and a rival in it counts as one from a node does.
     pub fn read(&self, file: &[u8]) -> Result<(), EpochsFileError> {
+        self.read_sparing(file, &mut CheckedChanges::default())
+    }
+
+    /// The same, as [`Chain::read_epochs_sparing`] does it.
+    pub fn read_sparing(&self, file: &[u8], checked: &mut CheckedChanges) -> Result<(), EpochsFileError> {
         if let Some(trusted) = self.trusted_epoch() {
             let vouched_for = self.chain.epochs().skip(1).take(trusted as usize);
             for (known, proof) in vouched_for.zip(self.chain.parse_epochs(file)?) {
@@ -83,7 +88,7 @@ impl Epochs {
                 }
             }
         }
-        self.chain.read_epochs(file, self.unreached()).inspect_err(|_| self.keep_rival())
+        self.chain.read_epochs_sparing(file, self.unreached(), checked).inspect_err(|_| self.keep_rival())
     }
 
     fn keep_rival(&self) {

@@ -16,6 +16,9 @@
 //!
 //! [`Client::submit_many`] does the same for a stream of transfers, and [`Client::sign_with`] signs with a key that is elsewhere.
 //!
+//! [`Client::request`] asks for a payment, and [`Client::pay_request`] pays that once. For an address that may have a tag, parse a
+//! [`Payee`](tidewater_chain::Payee), and take the reference from [`reference_for`].
+//!
 //! Where a payer is waiting, use [`Client::at_till`]: the answer is then a proven yes or a proven no, within seconds.
 //!
 //! # What is proven, and what is trusted
@@ -67,6 +70,7 @@ mod reader;
 mod receipts;
 mod reference;
 mod renewal;
+mod requests;
 mod resolver;
 mod retries;
 mod signer;
@@ -97,6 +101,7 @@ pub use reader::{Frames, Lines, within};
 pub use receipts::Receipts;
 pub use reference::{BadReference, parse_reference, reference_text};
 pub use renewal::RenewError;
+pub use requests::reference_for;
 pub use signer::{AccountSigner, SignerError, attach, message_to_sign};
 pub use statements::Statements;
 pub use stream::{StreamClosed, Submitter};

@@ -38,7 +38,7 @@ impl Memory {
         let invalid = |error| MemoryError::Invalid(self.0.clone(), error);
         // Only a file that is just as it was written is spared a pairing for each change.
         if !fs::read(self.0.with_added_extension("sum")).is_ok_and(|sum| sum == Hash::of(&[&file]).0) {
-            chain.read_own_epochs(&file).map_err(invalid)?;
+            chain.read_own_epochs(&file, &mut Default::default()).map_err(invalid)?;
             self.keep_checksum(&file);
         }
         Ok(chain.reread_epochs(&file).map_err(invalid)?.first_height)

@@ -92,7 +92,7 @@ impl Client {
     }
 
     /// A validator that is a little behind may still have an earlier epoch's replay window.
-    fn longest_validity(&self) -> Height {
+    pub(crate) fn longest_validity(&self) -> Height {
         let (height, window_at) = (self.floor.get(), |height| self.chain().rules_at(height).replay_window);
         window_at(height).min(window_at(height.saturating_sub(window_at(height) / 8))) * 3 / 4
     }

@@ -16,6 +16,7 @@ mod later_protocols;
 mod money;
 mod receipts;
 mod registers;
+mod requests;
 mod retirement;
 mod retirement_edges;
 mod schedule;

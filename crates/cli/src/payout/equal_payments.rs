@@ -52,7 +52,10 @@ impl Run {
             if paid.sender == self.plan.order.sender
                 && !rows.known.contains(&(paid.receiver, paid.amount, paid.reference))
                 && let Some(places) = rows.places.get(&(paid.receiver, paid.amount))
-                && let Some(&place) = places.iter().find(|&&it| lacks_receipt(&journal.states()[it]))
+                && let Some(&place) = places.iter().find(|&&it| {
+                    lacks_receipt(&journal.states()[it])
+                        && self.rows[it].payee().check_reference(paid.reference).is_ok()
+                })
             {
                 bail!(
                     "line {}: this account paid the same amount to the same address at height {height}, in transfer {}, \

@@ -401,8 +401,13 @@ mod tests {
     }
 
     fn open(folder: &Path) -> Journal {
-        let row =
-            |line| Row { line, address: Address([2; 32]), amount: 5.try_into().unwrap(), reference: None };
+        let row = |line| Row {
+            line,
+            address: Address([2; 32]),
+            tag: None,
+            amount: 5.try_into().unwrap(),
+            reference: None,
+        };
         Journal::open(folder, plan(), &[row(1), row(2)]).unwrap()
     }
 

@@ -26,7 +26,9 @@ pub(super) struct Order {
 impl Order {
     pub(super) fn new(chain_id: Hash, sender: Address, rows: &[Row]) -> Self {
         let add = |before: Hash, row: &Row| {
-            Hash::of(&[&before.0, &encode(&(row.address, row.amount, row.reference))])
+            // A row without a tag has no byte for it, so that the ids of earlier releases fit.
+            let tag = row.tag.as_ref().map(encode).unwrap_or_default();
+            Hash::of(&[&before.0, &encode(&(row.address, row.amount, row.reference)), &tag])
         };
         Self { chain_id, sender, rows: rows.iter().fold(Hash::ZERO, add) }
     }
@@ -123,7 +125,7 @@ impl Plan {
     pub(super) fn payment(&self, place: usize, row: &Row, expires: Height) -> Payment {
         let reference = row.reference.unwrap_or_else(|| {
             let hash = Hash::of(&[&self.salt.0, &(place as u64).to_le_bytes()]);
-            Reference(*hash.0.first_chunk().expect("a hash has 32 bytes"))
+            row.payee().reference(Reference(*hash.0.first_chunk().expect("a hash has 32 bytes")))
         });
         Payment {
             sender: self.order.sender,

@@ -43,7 +43,7 @@ pub(super) fn write(path: &Path, run: &Run) -> Result<()> {
             let payment = expires.map(|expires| run.plan.payment(place, row, expires));
             let cells = [
                 row.line.to_string(),
-                row.address.to_string(),
+                row.payee().to_string(),
                 row.amount.to_string(),
                 row.reference.as_ref().map(reference_cell).unwrap_or_default(),
                 outcome.to_owned(),

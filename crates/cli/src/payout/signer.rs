@@ -54,7 +54,7 @@ fn an_id_gives_the_same_transfer_in_every_release() {
 
     let (seed, chain_id) = ([7; 32], Hash([1; 32]));
     let (key, amount) = (AccountKey::from_seed(&seed), 5.try_into().unwrap());
-    let rows = [crate::table::Row { line: 1, address: Address([2; 32]), amount, reference: None }];
+    let rows = [crate::table::Row { line: 1, address: Address([2; 32]), tag: None, amount, reference: None }];
     let order = Order::new(chain_id, key.address(), &rows);
     let id = PayoutId::new(&order, 1000, 1150, 7);
     let mut plan = Plan::new(order, id).unwrap();

@@ -4,7 +4,7 @@ use std::path::Path;
 
 use anyhow::{Context, Result, anyhow, bail, ensure};
 use csv::StringRecord;
-use tidewater_chain::Address;
+use tidewater_chain::Payee;
 
 use super::header::Header;
 use super::records::{
@@ -19,7 +19,7 @@ const LONG_WORD_LETTERS: usize = 32;
 const ADDRESS: [&str; 2] = ["address", "addresses"];
 
 /// The addresses of a file, in its order.
-pub(crate) fn read_addresses(path: &Path, out: Output) -> Result<Vec<Address>> {
+pub(crate) fn read_addresses(path: &Path, out: Output) -> Result<Vec<Payee>> {
     let (addresses, remark) =
         parse(&files::read_text(path)?).map_err(|error| anyhow!("{}, {error:#}", path.display()))?;
     remark.inspect(|it| out.remark(it));
@@ -27,7 +27,7 @@ pub(crate) fn read_addresses(path: &Path, out: Output) -> Result<Vec<Address>> {
 }
 
 /// The addresses, and what the user should know of how they were read.
-pub(super) fn parse(text: &str) -> Result<(Vec<Address>, Option<String>)> {
+pub(super) fn parse(text: &str) -> Result<(Vec<Payee>, Option<String>)> {
     let (delimiter, mut addresses) = (delimiter(text), Vec::new());
     let header =
         find_header(records(text, delimiter))?.unwrap_or(Header { line: 0, cells: StringRecord::new() });
@@ -45,7 +45,7 @@ pub(super) fn parse(text: &str) -> Result<(Vec<Address>, Option<String>)> {
             if is_comment(&cells) {
                 // A name in the first column may begin with `#` too.
                 let is_row = !mentions_address(&cells[0])
-                    && cells.iter().skip(1).any(|it| it.trim().parse::<Address>().is_ok());
+                    && cells.iter().skip(1).any(|it| it.trim().parse::<Payee>().is_ok());
                 ensure!(!is_row, "this may be a row or a comment; remove the `#`, or the whole line");
                 return check_comment(text);
             }
@@ -159,13 +159,16 @@ fn candidates(cell: &str) -> impl Iterator<Item = &str> {
 
 #[cfg(test)]
 mod tests {
+    use tidewater_chain::Address;
+
     use super::*;
 
     const BOTH: [Address; 2] = [Address([1; 32]), Address([2; 32])];
 
     /// `@1` and `@2` stand for addresses.
     fn read(text: &str) -> Result<Vec<Address>> {
-        parse(&text.replace("@1", &BOTH[0].to_string()).replace("@2", &BOTH[1].to_string())).map(|it| it.0)
+        parse(&text.replace("@1", &BOTH[0].to_string()).replace("@2", &BOTH[1].to_string()))
+            .map(|it| it.0.iter().map(|payee| payee.address).collect())
     }
 
     #[test]

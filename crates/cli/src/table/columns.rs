@@ -4,7 +4,7 @@ use std::num::NonZeroU64;
 
 use anyhow::{Context, Result, bail, ensure};
 use csv::StringRecord;
-use tidewater_chain::{Address, Currency, Reference};
+use tidewater_chain::{Address, BadAddress, Currency, Payee, Reference, Tag};
 
 use super::amount::{currency_in, is_currency, may_be_one_number, parse_amount};
 use super::header::Header;
@@ -23,8 +23,15 @@ pub(crate) struct Row {
     /// The line of the file on which it begins, from 1.
     pub(crate) line: usize,
     pub(crate) address: Address,
+    pub(crate) tag: Option<Tag>,
     pub(crate) amount: NonZeroU64,
     pub(crate) reference: Option<Reference>,
+}
+
+impl Row {
+    pub(crate) fn payee(&self) -> Payee {
+        Payee { address: self.address, tag: self.tag }
+    }
 }
 
 /// What a table lists.
@@ -56,6 +63,7 @@ pub(super) struct Columns {
     titles: String,
     /// No column from here on has a name.
     named: usize,
+    takes_tags: bool,
     pub(super) header: Option<Header>,
 }
 
@@ -85,7 +93,14 @@ impl Columns {
         }
         let reference = (kind == Kind::Payments).then_some(2);
         let named = 2 + usize::from(reference.is_some());
-        Ok(Self { amount: 1, reference, named, titles, ..Self::default() })
+        Ok(Self {
+            amount: 1,
+            reference,
+            named,
+            titles,
+            takes_tags: kind == Kind::Payments,
+            ..Self::default()
+        })
     }
 
     fn under(header: Header, address: usize, amount: usize, kind: Kind) -> Result<Self> {
@@ -109,6 +124,7 @@ impl Columns {
             outcomes,
             currencies,
             named,
+            takes_tags: kind == Kind::Payments,
             header: Some(header),
             ..Self::default()
         })
@@ -154,7 +170,9 @@ impl Columns {
             !address.is_empty(),
             "the row has no address; fill that in, or remove the row if it is a total or a note"
         );
-        let address = address.parse::<Address>().with_context(|| quoted(address))?;
+        let is_allowed =
+            |it: Payee| (it.tag.is_none() || self.takes_tags).then_some(it).ok_or(BadAddress::Tagged);
+        let payee = address.parse().and_then(is_allowed).with_context(|| quoted(address))?;
         // A spreadsheet also saves the rows that a filter hides.
         for outcome in self.outcomes.iter().map(|&at| whole(at).trim()) {
             ensure!(
@@ -194,7 +212,8 @@ impl Columns {
         let (units, reference) =
             (parse_amount(amount, currency)?, reference.map(read_reference).transpose()?);
         self.check_currency(cells, amount.parse::<u64>().is_ok(), currency)?;
-        Ok(Some(Row { line, address, amount: units, reference }))
+        reference.map(|it| payee.check_reference(it)).transpose()?;
+        Ok(Some(Row { line, address: payee.address, tag: payee.tag, amount: units, reference }))
     }
 
     /// A bare `1200` beside `USD` may be dollars or cents.

@@ -3,6 +3,7 @@
 mod cursor;
 mod printed;
 
+use std::collections::HashSet;
 use std::num::NonZeroUsize;
 use std::path::PathBuf;
 use std::sync::Arc;
@@ -11,7 +12,7 @@ use std::time::{Duration, Instant};
 use anyhow::{Context, Result, bail, ensure};
 use serde::Serialize;
 use tidewater_api::{Position, WatchPage, Watchlist};
-use tidewater_chain::{Address, Hash, Payment, Receipt, Reference, TransferId};
+use tidewater_chain::{Address, Hash, Payee, Payment, Receipt, Reference, TransferId};
 use tidewater_client::{Client, Error, Fault, Webhook, WebhookError, reference_text};
 use tokio::sync::watch;
 
@@ -35,7 +36,7 @@ const REMINDER: Duration = Duration::from_secs(30);
 #[command(after_help = "Examples:\n  tidewater watch merchants.csv --api 127.0.0.1:8704\n  \
     tidewater watch merchants.csv --cursor hook.cursor --webhook https://shop.example/paid --secret hook.secret")]
 pub(crate) struct Watch {
-    /// Up to a million addresses: one a line, or in a CSV file's column `address`
+    /// Up to a million addresses: one a line, or in a CSV file's column `address`. One with a tag stands for the payments to that tag
     file: PathBuf,
     /// Where to record how far it has come. If the file exists, it goes on from there
     #[arg(long, value_name = "FILE")]
@@ -77,6 +78,8 @@ struct Notice {
     burned: bool,
     reference: String,
     reference_hex: Reference,
+    /// What the reference says, if the payment was to a tagged address. Any other gives some number too.
+    tag: Option<String>,
     receipt: Receipt,
 }
 
@@ -88,6 +91,8 @@ struct Message<'a> {
 struct Courier {
     client: Client,
     list: Arc<Watchlist>,
+    /// The file's addresses, if any has a tag. A follower knows none, and tells of the whole account.
+    payees: Option<HashSet<Payee>>,
     webhook: Option<Webhook>,
     batch: usize,
     out: Output,
@@ -95,7 +100,9 @@ struct Courier {
 
 impl Watch {
     pub(crate) async fn run(self, out: Output) -> Result<()> {
-        let list = Watchlist::new(table::read_addresses(&self.file, out)?);
+        let payees = table::read_addresses(&self.file, out)?;
+        let list = Watchlist::new(payees.iter().map(|it| it.address).collect());
+        let payees = payees.iter().any(|it| it.tag.is_some()).then(|| HashSet::from_iter(payees));
         let list = Arc::new(list.with_context(|| self.file.display().to_string())?);
         let (webhook, client) = (self.webhook()?, self.connection.client()?);
         let opened = self.cursor.as_ref().map(|path| Cursor::open(path, client.chain().id())).transpose()?;
@@ -130,7 +137,7 @@ impl Watch {
         }
         let (delivered, unsaved) = watch::channel(from);
         let mut saver = tokio::spawn(keep_saving(cursor, unsaved, prints));
-        let courier = Courier { client, list, webhook, batch: self.batch.get(), out };
+        let courier = Courier { client, list, payees, webhook, batch: self.batch.get(), out };
         let outcome = tokio::select! {
             outcome = courier.deliver_all(from, delivered) => outcome,
             failure = &mut saver => return failure?,
@@ -190,8 +197,8 @@ impl Courier {
     }
 
     async fn deliver(&self, page: &WatchPage, delivered: &watch::Sender<Position>) -> Result<()> {
-        let (mut notices, mut waiting) = (page.receipts().map(|receipt| self.notice(receipt)), Vec::new());
-        let mut most = self.batch;
+        let mut notices = page.receipts().map(|it| self.notice(it)).filter(|it| it.incoming || it.outgoing);
+        let (mut waiting, mut most) = (Vec::new(), self.batch);
         loop {
             waiting.extend(notices.by_ref().take(most.saturating_sub(waiting.len())));
             let batch = &waiting[..most.min(waiting.len())];
@@ -230,6 +237,9 @@ impl Courier {
         let mut text = String::new();
         for it in payments {
             let Notice { id, position, time, sender, receiver, amount, reference, .. } = it;
+            let tagged = Payee { address: *receiver, tag: it.reference_hex.tag() };
+            let receiver =
+                self.payees.as_ref().and_then(|it| it.get(&tagged).copied()).unwrap_or((*receiver).into());
             text += &if self.out.json {
                 output::ascii(&serde_json::to_string(it)?)
             } else {
@@ -243,6 +253,10 @@ impl Courier {
         printed::write(&text)
     }
 
+    fn names(&self, payee: Payee) -> bool {
+        self.payees.as_ref().map_or_else(|| self.list.contains(&payee.address), |it| it.contains(&payee))
+    }
+
     fn notice(&self, receipt: Receipt) -> Notice {
         let Payment { sender, receiver, amount, reference, .. } = receipt.transfer.payment;
         let money = self.client.chain().money_at(receipt.block.header.height);
@@ -250,8 +264,9 @@ impl Courier {
             id: receipt.transfer.id(&self.client.chain().id()),
             position: Position::of(&receipt),
             time: dates::date(receipt.block.header.time.unix_ms),
-            incoming: self.list.contains(&receiver),
-            outgoing: self.list.contains(&sender),
+            incoming: self.names(receiver.into())
+                || self.names(Payee { address: receiver, tag: reference.tag() }),
+            outgoing: self.names(sender.into()),
             sender,
             receiver,
             amount: amount.to_string(),
@@ -260,6 +275,7 @@ impl Courier {
             burned: money.is_issuer(&receiver),
             reference: reference_text(&reference),
             reference_hex: reference,
+            tag: reference.tag().map(|it| it.to_string()),
             receipt,
         }
     }

@@ -8,7 +8,7 @@ use crate::common::{Folder, eventually, free_ports};
 const UUID: &str = "e2b6aa44-4a58-41c6-ab79-5839532d2f4b";
 
 /// What `watch` says of the first `count` payments of `address`.
-fn watched(folder: &Folder, address: &str, api: &str, count: usize) -> Vec<Value> {
+pub(crate) fn watched(folder: &Folder, address: &str, api: &str, count: usize) -> Vec<Value> {
     folder.write("list.csv", address);
     let mut watch = folder.command(&format!("watch list.csv --from 1 --json {api}"));
     let file = std::fs::File::create(folder.path("payments")).unwrap();
