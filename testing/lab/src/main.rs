@@ -8,7 +8,7 @@ use std::process::ExitCode;
 use anyhow::Result;
 use clap::{Parser, Subcommand};
 use tidewater_report::Report;
-use tidewater_runner::{cluster, fleet, run, solo};
+use tidewater_runner::{capacity, cluster, fleet, run, solo};
 use tidewater_scenario::Flags;
 use tidewater_sim::forecast;
 
@@ -21,6 +21,7 @@ Examples:
   tidewater-lab run --profile profiles/five-continents.toml --rate 5000 --crash-percent 20 --out out/crash
   tidewater-lab run --scenario scenarios/disks.toml --out out/disks
   tidewater-lab fleet --hosts hosts.txt --host fra-1 --work /var/lib/lab --out out scenarios/fleet-steady.toml
+  tidewater-lab capacity machine --scratch /var/lib/lab
   tidewater-lab suite --out out/all
   tidewater-lab check out/disks
   tidewater-lab sim --seeds 0..1000
@@ -71,6 +72,19 @@ enum Command {
         #[arg(long, value_name = "DIR")]
         scratch: PathBuf,
     },
+    /// Finds the most transfers a second that this machine carries as a validator, or a chain does on it
+    ///
+    /// It tries one steady load after another, from --rate on, each for --seconds. Without a scenario those default to 16000
+    /// and 10 here, and --accounts to a million. It exits with 1 if no load was carried.
+    Capacity {
+        #[command(flatten)]
+        options: capacity::Options,
+        #[command(flatten)]
+        flags: Flags,
+        /// Where validators keep their data while they run: choose the disk that yours will use
+        #[arg(long, value_name = "DIR")]
+        scratch: PathBuf,
+    },
     /// Plays all scenarios, each as a run or a forecast, and prints a table of figures and limits
     Suite(suite::Options),
     /// Decides every promise from a saved record
@@ -99,6 +113,7 @@ fn execute(command: Command) -> Result<bool> {
             return Ok(forecast.passed());
         }
         Command::Solo { flags, options, scratch } => solo::run(flags.scenario()?, &options, &scratch)?,
+        Command::Capacity { options, flags, scratch } => return capacity::run(flags, &options, &scratch),
         Command::Suite(options) => return suite::run(&options),
         Command::Check { dir } => return check(&dir),
         Command::Fleet(options) => return fleet::take_part(&options),

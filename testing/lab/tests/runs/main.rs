@@ -122,6 +122,28 @@ fn solo_measures_a_program_more_than_once() {
     assert!(said.matches("voted for").count() == 2 || errors.contains("did not keep up"), "{said}{errors}");
 }
 
+/// Its blocks allow one trial only. A busy machine may fail that, and is then told why.
+#[test]
+fn capacity_ends_at_the_block_limit_and_leaves_nothing_behind() {
+    let dir = folder("load = [{ seconds = 1, rate = 10 }]");
+    let outcome = |flags: &str| {
+        let output =
+            Lab::command(dir.path(), &format!("capacity chain --scratch out {flags}")).output().unwrap();
+        (output.status.code(), String::from_utf8([output.stdout, output.stderr].concat()).unwrap())
+    };
+    let (status, said) = outcome("--scenario scenario.toml");
+    assert!(status == Some(2) && said.contains("without `load`"), "{said}");
+    let (status, said) = outcome(
+        "--validators 1 --accounts 100 --seconds 3 --block-transfers 250 --slot-ms 1500 --p99-ms 60000",
+    );
+    let expected = match status {
+        Some(0) => ["the chain: 150 a second, with a p99 of", "more needs a larger --block-transfers"],
+        _ => ["the chain: no load was carried", "at 150 "],
+    };
+    assert!(expected.iter().all(|it| said.contains(it)), "{said}");
+    assert_eq!(fs::read_dir(dir.path().join("out")).unwrap().count(), 0);
+}
+
 /// The one that ends without version 3 could not have spoken to anyone at the start, and the run checks every link at its end.
 #[test]
 fn validators_cross_a_version_and_move_one_by_one_under_load() {

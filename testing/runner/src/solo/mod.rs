@@ -10,7 +10,6 @@ use std::collections::BTreeMap;
 use std::fs;
 use std::path::{Path, PathBuf};
 use std::process::{Child, Command};
-use std::time::Duration;
 
 use anyhow::{Context, Result, ensure};
 use tidewater_chain::{Chain, ValidatorId};
@@ -39,8 +38,65 @@ pub struct Options {
     collector: bool,
 }
 
+/// One round of one program.
+pub(crate) struct Reading {
+    pub(crate) votes: u64,
+    pub(crate) blocks: u64,
+    /// Datagrams a second.
+    pub(crate) received: f64,
+    sent: f64,
+    /// For each name of a thread, its cores and its wake-ups a second.
+    threads: BTreeMap<String, [f64; 2]>,
+}
+
+impl Reading {
+    pub(crate) fn has_kept_up(&self) -> bool {
+        self.votes * 10 >= self.blocks * 9
+    }
+
+    pub(crate) fn cores(&self) -> f64 {
+        self.threads.values().map(|[cores, _]| cores).sum()
+    }
+
+    fn print(&self, program: &Path) {
+        let Self { votes, blocks, received, sent, threads } = self;
+        println!(
+            "{}: voted for {votes} of {blocks} blocks; datagrams a second: {received:.0} in, {sent:.0} out",
+            program.display(),
+        );
+        for (name, [cores, wakes]) in threads.iter().filter(|(_, [cores, _])| *cores >= 1e-4) {
+            println!("  {name:16}{cores:7.4} cores{wakes:7.0} wake-ups a second");
+        }
+        let wakes: f64 = threads.values().map(|[_, wakes]| wakes).sum();
+        println!("  {:16}{:7.4} cores{wakes:7.0} wake-ups a second", "in all", self.cores());
+    }
+}
+
 /// Prints each program's processor time and wake-ups, by thread. Its data goes under `scratch`, and is removed.
 pub fn run(scenario: Scenario, options: &Options, scratch: &Path) -> Result<()> {
+    play(scenario, options, scratch, |program, reading| {
+        reading.print(program);
+        ensure!(reading.has_kept_up(), "it did not keep up, so these figures are void");
+        Ok(())
+    })
+}
+
+/// One round of the shipped program.
+pub(crate) fn measure(scenario: Scenario, scratch: &Path) -> Result<Reading> {
+    let (options, mut last) = (Options { programs: Vec::new(), rounds: 1, collector: false }, None);
+    play(scenario, &options, scratch, |_, reading| {
+        last = Some(reading);
+        Ok(())
+    })?;
+    last.context("no round was played")
+}
+
+fn play(
+    scenario: Scenario,
+    options: &Options,
+    scratch: &Path,
+    mut on_round: impl FnMut(&Path, Reading) -> Result<()>,
+) -> Result<()> {
     files::create_dir(scratch)?;
     let scratch = tempfile::Builder::new().prefix("scratch-").tempdir_in(std::path::absolute(scratch)?)?;
     let free = FreePorts::claim(scenario.validators as usize)?;
@@ -50,6 +106,7 @@ pub fn run(scenario: Scenario, options: &Options, scratch: &Path) -> Result<()> 
     plan.write(None, &data)?;
     let chain = std::sync::Arc::new(plan.chain()?);
     let slots = WARM_UP_SLOTS + (plan.scenario.load_seconds() / chain.slot_time().as_secs_f64()) as u64;
+    ensure!(slots > WARM_UP_SLOTS, "the load must last at least a slot");
     let subject = choose(&plan, &chain, slots, options.collector)?;
     eprintln!("signing {slots} slots for validator {subject}");
     let script = Script::new(&plan, &chain, subject, slots)?;
@@ -67,16 +124,20 @@ pub fn run(scenario: Scenario, options: &Options, scratch: &Path) -> Result<()> 
             Ok::<_, anyhow::Error>((validator.usage()?, peers.tally()))
         });
         let ((used_before, tally_before), (used, tally)) = (before?, after?);
-        let (measured, votes) = (slots - WARM_UP_SLOTS, tally.slots_voted_in - tally_before.slots_voted_in);
-        let each_second = |after: u64, before: u64| (after - before) as f64 / (to - from).as_secs_f64();
-        println!(
-            "{}: voted for {votes} of {measured} blocks; datagrams a second: {:.0} in, {:.0} out",
-            program.display(),
-            each_second(tally.received, tally_before.received),
-            each_second(tally.sent, tally_before.sent),
-        );
-        print_usage(&used_before, &used, to - from);
-        ensure!(votes * 10 >= measured * 9, "it did not keep up, so these figures are void");
+        let each_second =
+            |after: u64, before: u64| after.saturating_sub(before) as f64 / (to - from).as_secs_f64();
+        let by_thread = |(name, [nanos, wakes]): (String, [u64; 2])| {
+            let earlier = used_before.get(&name).copied().unwrap_or_default();
+            (name, [each_second(nanos, earlier[0]) / 1e9, each_second(wakes, earlier[1])])
+        };
+        let reading = Reading {
+            votes: tally.slots_voted_in - tally_before.slots_voted_in,
+            blocks: slots - WARM_UP_SLOTS,
+            received: each_second(tally.received, tally_before.received),
+            sent: each_second(tally.sent, tally_before.sent),
+            threads: used.into_iter().map(by_thread).collect(),
+        };
+        on_round(program, reading)?;
     }
     Ok(())
 }
@@ -103,20 +164,6 @@ fn leave_out_defaults(config: &Path) -> Result<()> {
 
 /// For each name of a thread, its nanoseconds on a processor and how often it was put on one.
 type Usage = BTreeMap<String, [u64; 2]>;
-
-fn print_usage(before: &Usage, after: &Usage, time: Duration) {
-    let mut total = [0.0; 2];
-    for (name, used) in after {
-        let earlier = before.get(name).copied().unwrap_or_default();
-        let [nanos, wakes] =
-            [0, 1].map(|at| used[at].saturating_sub(earlier[at]) as f64 / time.as_secs_f64());
-        total = [total[0] + nanos, total[1] + wakes];
-        if nanos >= 1e5 {
-            println!("  {name:16}{:7.4} cores{wakes:7.0} wake-ups a second", nanos / 1e9);
-        }
-    }
-    println!("  {:16}{:7.4} cores{:7.0} wake-ups a second", "in all", total[0] / 1e9, total[1]);
-}
 
 /// The validator that is measured. Dropping it kills it, and removes its data.
 struct Subject {
