@@ -1,7 +1,6 @@
 //! A merchant's bookkeeping: what to send now and where, what is still owed, and the record of it all.
 
-use std::cmp::Reverse;
-use std::collections::{BinaryHeap, VecDeque};
+use std::collections::{BTreeMap, VecDeque};
 
 use borsh::BorshSerialize;
 use foldhash::HashMap;
@@ -36,7 +35,8 @@ pub(super) struct Merchant {
     /// How many transfers have no definitive answer.
     owed: usize,
     sent: HashMap<TransferId, Sent>,
-    alarms: BinaryHeap<Reverse<(Micros, TransferId)>>,
+    /// All that a tick sends have one time.
+    alarms: BTreeMap<Micros, Vec<TransferId>>,
     retries: Retries<TransferId>,
 }
 
@@ -83,7 +83,7 @@ impl Merchant {
             proofs: 0,
             owed: 0,
             sent: HashMap::default(),
-            alarms: BinaryHeap::new(),
+            alarms: BTreeMap::new(),
             retries: Retries::new(&plan.scenario, part.share),
         }
     }
@@ -119,11 +119,9 @@ impl Merchant {
             (self.offered, self.owed) = (self.offered + 1, self.owed + 1);
             self.send_or_queue(id, route, now_us);
         }
-        while let Some(&Reverse((alarm_us, id))) = self.alarms.peek()
-            && alarm_us <= now_us
-        {
-            self.alarms.pop();
-            self.ring(id, alarm_us, now_us);
+        while let Some(due) = self.alarms.first_entry().filter(|it| *it.key() <= now_us) {
+            let (alarm_us, ids) = due.remove_entry();
+            ids.into_iter().for_each(|id| self.ring(id, alarm_us, now_us));
         }
         while let Some(behind) = self.routes.take_fallen_behind() {
             self.strand(&[Stage::unanswered_by(behind)]);
@@ -179,7 +177,7 @@ impl Merchant {
         (sent.stage, sent.alarm_us) = (stage, alarm_us);
         match stage {
             Stage::Queued { reason, .. } => self.retries.push(sent.number, id, reason),
-            _ => self.alarms.push(Reverse((alarm_us, id))),
+            _ => self.alarms.entry(alarm_us).or_default().push(id),
         }
     }
 

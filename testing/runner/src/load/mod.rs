@@ -47,6 +47,8 @@ const SIGN_STEP_US: Micros = 25 * MS;
 const TRANSFERS_PER_SIGNER: f64 = 64_000.0;
 /// A tenth of a core, so that a burst of retries does not make it late.
 const TRANSFERS_PER_PACER: f64 = 32_000.0;
+/// About a third of what a core can compress.
+const TRANSFERS_PER_RECORDER: f64 = 160_000.0;
 const MAX_NETWORK_THREADS: usize = 4;
 const MAX_CHECKING_THREADS: usize = 16;
 const RECORD_INTERVAL: Duration = Duration::from_millis(250);
@@ -190,7 +192,7 @@ fn trade(context: &Arc<Context>, numbers: &[usize], runtimes: &Runtimes, out: &P
     let merchants: Vec<_> =
         numbers.iter().copied().zip(shops.iter().map(|shop| shop.merchant.clone())).collect();
     let file = |number: &usize| EntryFile::create(&client_path(out, *number));
-    let files = numbers.iter().map(file).collect::<Result<Vec<_>>>()?;
+    let mut files = numbers.iter().map(file).collect::<Result<Vec<_>>>()?;
     let share: f64 = numbers.iter().map(|number| plan.merchants[*number].share).sum();
     let threads = |each: f64| ((share * plan.scenario.peak_rate() / each) as usize + 1).min(merchants.len());
     let (signers, pacers) = (threads(TRANSFERS_PER_SIGNER), threads(TRANSFERS_PER_PACER));
@@ -212,11 +214,16 @@ fn trade(context: &Arc<Context>, numbers: &[usize], runtimes: &Runtimes, out: &P
                 pacing.fetch_sub(1, Ordering::Release);
             })?;
         }
-        let recorder = named("recording").spawn_scoped(scope, || record(&merchants, files, pacing))?;
-        recorder
-            .join()
-            .map_err(|_| anyhow!("the recorder panicked"))?
-            .context("the load's record is incomplete")
+        let (mut recorders, each) =
+            (Vec::new(), merchants.len().div_ceil(threads(TRANSFERS_PER_RECORDER).max(1)));
+        for mine in merchants.chunks(each.max(1)) {
+            let files = files.drain(..mine.len()).collect();
+            recorders.push(named("recording").spawn_scoped(scope, || record(mine, files, pacing))?);
+        }
+        recorders.into_iter().try_for_each(|recorder| {
+            let recorded = recorder.join().map_err(|_| anyhow!("a recorder panicked"))?;
+            recorded.context("the load's record is incomplete")
+        })
     })
 }
 

@@ -10,15 +10,17 @@ use tidewater_chain::{Chain, FinalityProof, Header, Height, Transfer, merkle};
 /// The verdicts on the proofs of so many heights are kept.
 const KEPT_HEIGHTS: usize = 16;
 
-/// How validators begin the line of a receipt.
+/// How validators begin the line of a receipt, and of a refusal.
 const RECEIPT_START: &[u8] = br#"{"type":"final","#;
+const REFUSAL_START: &[u8] = br#"{"type":"rejected","#;
 
-/// Reads a line of a stream. The JSON library copies a tagged value before it reads it, which a receipt is spared.
+/// Reads a line of a stream. The JSON library copies a tagged value before it reads it, which those two are spared.
 pub(super) fn parse(line: &[u8]) -> anyhow::Result<StreamEvent> {
     let text = std::str::from_utf8(line)?;
-    Ok(match line.starts_with(RECEIPT_START) {
-        true => StreamEvent::Final(serde_json::from_str(text)?),
-        false => serde_json::from_str(text)?,
+    Ok(match line {
+        _ if line.starts_with(RECEIPT_START) => StreamEvent::Final(serde_json::from_str(text)?),
+        _ if line.starts_with(REFUSAL_START) => StreamEvent::Rejected(serde_json::from_str(text)?),
+        _ => serde_json::from_str(text)?,
     })
 }
 

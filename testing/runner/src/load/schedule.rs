@@ -15,11 +15,16 @@ use crate::signer::{self, Signer};
 
 const MAX_AMOUNT: u64 = 1000;
 
+/// As many secrets are derived beforehand as the load's peak uses in so many seconds.
+const PREPARED_SECONDS: f64 = 4.0;
+
 /// The accounts that the load draws from.
 pub(crate) struct Population {
     seed: u64,
     chain_id: Hash,
     addresses: Vec<Address>,
+    /// The busiest senders with their secrets, by rank. To derive one costs half as much as the rest of a signature.
+    busiest: Vec<(Address, Scalar)>,
     senders: Zipf<f64>,
     receivers: Zipf<f64>,
     /// What it takes to open an account, if every transfer is to open one.
@@ -34,7 +39,9 @@ impl Population {
         let mut addresses = accounts::addresses(&plan.dir.join(ACCOUNTS_FILE))?;
         anyhow::ensure!(addresses.len() as u64 >= count, "the accounts file is cut short; plan again");
         addresses.truncate(count as usize);
+        let prepared = addresses.len().min((plan.scenario.peak_rate() * PREPARED_SECONDS) as usize);
         Ok(Self {
+            busiest: (0..prepared).map(|rank| sender(seed, &addresses, rank)).collect(),
             seed,
             chain_id,
             addresses,
@@ -47,7 +54,7 @@ impl Population {
 
     /// A receiver, so most often a busy account.
     pub(super) fn receiver(&self, rng: &mut impl Rng) -> Address {
-        self.addresses[self.draw(self.receivers, rng)]
+        self.addresses[scatter(self.draw(self.receivers, rng), self.addresses.len())]
     }
 
     /// So many valid transfers.
@@ -58,9 +65,11 @@ impl Population {
 
     /// With its sender's secret.
     fn payment(&self, expires: Height, rng: &mut impl Rng) -> (Payment, Scalar) {
-        let sender = self.draw(self.senders, rng);
+        let rank = self.draw(self.senders, rng);
+        let (sender, secret) =
+            self.busiest.get(rank).copied().unwrap_or_else(|| sender(self.seed, &self.addresses, rank));
         let payment = Payment {
-            sender: self.addresses[sender],
+            sender,
             receiver: if self.opening.is_some() { Address(rng.random()) } else { self.receiver(rng) },
             amount: self.opening.unwrap_or(0) + rng.random_range(1..=MAX_AMOUNT),
             reference: Reference(rng.random()),
@@ -69,12 +78,18 @@ impl Population {
         if payment.sender == payment.receiver && self.issuer == Some(payment.sender) {
             return self.payment(expires, rng);
         }
-        (payment, signer::secret(&accounts::secret(self.seed, sender as u64)))
+        (payment, secret)
     }
 
     fn draw(&self, ranks: Zipf<f64>, rng: &mut impl Rng) -> usize {
-        scatter((rng.sample(ranks) as usize).clamp(1, self.addresses.len()) - 1, self.addresses.len())
+        (rng.sample(ranks) as usize).clamp(1, self.addresses.len()) - 1
     }
+}
+
+/// The address and the secret of the account with this rank.
+fn sender(seed: u64, addresses: &[Address], rank: usize) -> (Address, Scalar) {
+    let number = scatter(rank, addresses.len());
+    (addresses[number], signer::secret(&accounts::secret(seed, number as u64)))
 }
 
 /// The number of the account with this rank among `count`. Busy accounts with the lowest numbers would share cache lines and a
@@ -132,10 +147,10 @@ impl Schedule {
             times.push(at_us);
             self.advance();
         }
-        let signed = times.into_iter().zip(self.signer.sign(&from.chain_id, &payments));
-        signed
-            .map(|(at_us, transfer)| Scheduled { at_us, id: transfer.id(&from.chain_id), transfer })
-            .collect()
+        let transfers = self.signer.sign(&from.chain_id, &payments);
+        let ids = Transfer::ids(&from.chain_id, transfers.len(), |place| transfers[place].to_bytes());
+        let scheduled = |((at_us, id), transfer)| Scheduled { at_us, id, transfer };
+        times.into_iter().zip(ids).zip(transfers).map(scheduled).collect()
     }
 
     fn next_us(&self) -> Option<Micros> {

@@ -17,7 +17,7 @@ use tidewater_api::{
     Code, Inclusion, NDJSON, READS_BINARY_LINES, Rejection, ShortPaths, StreamEvent, transfer_lines,
 };
 use tidewater_chain::{Header, Height, Transfer, ValidatorId};
-use tidewater_scenario::clock::now_us;
+use tidewater_scenario::clock::{Micros, now_us};
 use tidewater_scenario::profile::Region;
 use tidewater_scenario::routes::Route;
 use tokio::runtime::Handle;
@@ -130,6 +130,7 @@ impl Shop {
             validator,
             proofs: BTreeMap::new(),
             height: 0,
+            arrived_us: 0,
             unchecked: Vec::new(),
             paths: ShortPaths::default(),
         };
@@ -177,6 +178,8 @@ struct Reader {
     validator: ValidatorId,
     proofs: BTreeMap<Height, Proof>,
     height: Height,
+    /// When the chunk came that is being read.
+    arrived_us: Micros,
     /// Receipts of one block, which wait for the rest of the chunk that they came in.
     unchecked: Vec<Inclusion>,
     paths: ShortPaths,
@@ -192,6 +195,7 @@ impl Reader {
     async fn read(mut self, mut incoming: UnboundedReceiver<InTransit>) -> Result<()> {
         let mut lines = Lines::default();
         while let Some(chunk) = arrival(&mut incoming).await {
+            self.arrived_us = now_us();
             lines.feed(&chunk, |line| {
                 let handled = parse(line).map(|event| self.handle(event));
                 handled.inspect_err(|error| self.complain(&format!("a line that cannot be read: {error}")))?
@@ -241,7 +245,7 @@ impl Reader {
             StreamEvent::Rejected(Rejection { id, code, retry_after_ms, .. })
             | StreamEvent::Undecided(Rejection { id, code, retry_after_ms, .. }) => {
                 if let Some(id) = id {
-                    self.merchant.lock().rejected(self.route, id, code, retry_after_ms, now_us());
+                    self.merchant.lock().rejected(self.route, id, code, retry_after_ms, self.arrived_us);
                 }
                 match code {
                     Code::CatchingUp | Code::Banned => bail!("{code}"),
