@@ -157,6 +157,8 @@ A page called *attacked* tells of an attempt to break a design, and is listed af
 - [What to do with a transfer that can no longer be paid](unpayable.md): why none is kept in case the funds return
 - [Forwarding with short windows, and with many forwarders](short-windows.md): aiming further, passing on, and fuller datagrams
 - [The outbox looks each transfer up once](flat-outbox.md): why it stays on the core thread
+- [The ceiling of four validators](the-ceiling.md): no regression, a cheaper backlog, larger batches, and why forwarding seemed slower
+- [Measuring what a machine carries](capacity.md): a search over steady loads
 - [Leaders that were buried, and leaders that starved](starved-leaders.md): credit, and who is told "busy"
 
 ### Overload
@@ -723,3 +725,4 @@ The first 47 are numbered by their harm, worst first. Those that are still open 
 - [701. One peer's flood passed for a slow machine](bugs/bug-701-a-flood-passes-for-a-backlog.md)
 - [702. Those who came back could not gain on the chain](bugs/bug-702-too-small-a-share-to-gain.md)
 - [703. Validators that said they trailed switched off the checks of time](bugs/bug-703-trailing-excused-everybody.md)
+- [740. A leader with a backlog did nothing else until its block was full](bugs/bug-740-a-backlog-holds-up-the-leader.md)

@@ -2,7 +2,18 @@
 
 use std::collections::VecDeque;
 
-use tidewater_chain::{MAX_VALIDATORS, ValidatorId};
+use tidewater_chain::{MAX_VALIDATORS, Transfer, TransferId, ValidatorId};
+
+/// A transfer whose signature is good, and who brought it.
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+pub struct Forwarded {
+    /// The validator whose turns it uses.
+    pub forwarder: ValidatorId,
+    /// Its id.
+    pub id: TransferId,
+    /// The transfer.
+    pub transfer: Transfer,
+}
 
 /// First in, first out for each peer, and peers take turns.
 #[derive(Debug, Clone)]

@@ -1,6 +1,6 @@
 //! The accounts' numbers as they were at one final height.
 
-use tidewater_chain::{AccountNumber, AccountNumbers, Address, Height};
+use tidewater_chain::{AccountNumber, AccountNumbers, Address, Height, Transfer};
 
 use crate::accounts::Accounts;
 use crate::table::ahead;
@@ -10,6 +10,15 @@ use crate::table::ahead;
 pub struct Numbering<'a> {
     pub(crate) accounts: &'a Accounts,
     pub(crate) height: Height,
+}
+
+impl Numbering<'_> {
+    /// Those of each transfer's sender and receiver. The cache misses of a few dozen overlap.
+    pub fn numbers(&self, transfers: &[Transfer]) -> Vec<[Option<AccountNumber>; 2]> {
+        let accounts = || transfers.iter().map(|it| [&it.payment.sender, &it.payment.receiver]);
+        self.accounts.warm(accounts().flatten());
+        accounts().map(|[sender, receiver]| [self.number(sender), self.number(receiver)]).collect()
+    }
 }
 
 impl AccountNumbers for Numbering<'_> {

@@ -18,30 +18,22 @@ pub(crate) struct Epoch {
     pub(crate) leader: Leader,
 }
 
-/// What an [`Epoch`] leaves to chance.
-#[derive(Default)]
-pub(crate) struct Draws {
-    /// It is added to each of our timeouts.
-    pub(crate) spread: Duration,
-    pub(crate) intake_seed: u64,
-}
-
 impl Epoch {
     /// `committee` decides the slots from `first_slot` on. `tip` is the last final block, which is of the epoch before if
-    /// this one has none yet.
+    /// this one has none yet. `spread` is added to each of our timeouts.
     pub(crate) fn new(
         cx: &Context,
         committee: &Arc<Committee>,
         first_slot: Slot,
         tip: BlockId,
         log: &Recovered,
-        draws: Draws,
+        spread: Duration,
     ) -> Self {
         let votor = Votor::new(committee.clone(), first_slot, cx.me, cx.signer.clone(), tip);
         Self {
-            consensus: Consensus::new(cx, votor, draws.spread, log),
+            consensus: Consensus::new(cx, votor, spread, log),
             witnesses: Witnesses::new(cx, committee.clone(), first_slot, log),
-            leader: Leader::new(cx, committee, first_slot, draws.intake_seed, log),
+            leader: Leader::new(cx, committee, first_slot, log),
         }
     }
 }

@@ -36,6 +36,9 @@ const CLASSES: [Class; 4] = [
 const FORWARDS: usize = 2;
 const CLIENTS: Class = Class { label: "clients", capacity: 1024, per_turn: 8 };
 
+/// While forwards come closer together than this, the core takes them once in so long, and none wakes it.
+const FORWARDS_GAP: Duration = Duration::from_millis(1);
+
 /// The core takes them every tick at least, so only a flood brings more.
 const MAX_SURPLUS: usize = 8192;
 
@@ -65,6 +68,21 @@ struct Queues {
     clients: VecDeque<Input>,
     /// Of the live messages, and of the forwards.
     unread: [Unread; 2],
+    /// When a turn last had forwards, and when the core will look for more without being woken.
+    forwards_taken_at: Option<Instant>,
+    looks_again_at: Option<Instant>,
+}
+
+impl Queues {
+    /// To be called before the core takes a turn's inputs.
+    fn note_forwards(&mut self, now: Instant) {
+        if self.messages[FORWARDS].is_empty() {
+            self.looks_again_at.take_if(|at| now >= *at);
+        } else {
+            let is_steady = self.forwards_taken_at.replace(now).is_some_and(|at| now < at + 2 * FORWARDS_GAP);
+            self.looks_again_at = is_steady.then_some(now + FORWARDS_GAP);
+        }
+    }
 }
 
 pub(super) struct Inbox {
@@ -85,6 +103,8 @@ impl Inbox {
                 messages,
                 clients: VecDeque::new(),
                 unread: Default::default(),
+                forwards_taken_at: None,
+                looks_again_at: None,
             }),
             surplus: Mutex::default(),
             without_epochs: Mutex::default(),
@@ -118,21 +138,25 @@ impl Inbox {
         }
         self.metrics.count_drops("undecodable", received - messages.len());
         let (mut dropped, mut archived) = ([0; CLASSES.len()], Vec::new());
+        let is_forward = |message: &Message| matches!(message, Message::Forward { .. });
+        let forwards = messages.iter().filter(|(_, message)| is_forward(message)).count();
         let can_wait = {
             let (held, _) = &mut *self.surplus.lock();
-            messages.iter().filter(|(_, message)| held.can_wait(message)).count() == messages.len()
+            messages.iter().filter(|(_, message)| held.can_wait(message)).count() + forwards == messages.len()
         };
-        let put = if can_wait { Mailbox::put_quietly } else { Mailbox::put };
-        put(&self.queues, |queues: &mut Queues| {
+        let is_expected = self.queues.put_quietly(|queues| {
             for (from, message) in messages {
-                let is_forward = matches!(message, Message::Forward { .. });
-                let class = if is_forward { FORWARDS } else { class_of(message.priority()) };
+                let class = if is_forward(&message) { FORWARDS } else { class_of(message.priority()) };
                 match message {
                     Message::Archive(message) => archived.push((from, message)),
                     _ => dropped[class] += usize::from(!queues.messages[class].push(from, message)),
                 }
             }
+            queues.looks_again_at.is_some()
         });
+        if !can_wait || (forwards > 0 && !is_expected) {
+            self.queues.wake();
+        }
         if !archived.is_empty() {
             self.metrics.count_drops("archive", to_archiver(archived));
         }
@@ -182,7 +206,11 @@ impl Inbox {
         turn: &mut Vec<Input>,
     ) -> bool {
         let last = if lowest == Priority::Live { FORWARDS } else { class_of(lowest) };
-        let is_open = self.queues.take_until(deadline, |Queues { results, messages, clients, unread }| {
+        let deadline =
+            self.queues.put_quietly(|it| it.looks_again_at).map_or(deadline, |at| at.min(deadline));
+        let is_open = self.queues.take_until(deadline, |queues| {
+            queues.note_forwards(Instant::now());
+            let Queues { results, messages, clients, unread, .. } = queues;
             turn.extend(results.drain(..).map(Input::Event));
             for (place, (queue, class)) in messages.iter_mut().zip(&CLASSES).enumerate() {
                 let (first, most) = (turn.len(), if place <= last { class.per_turn } else { 0 });
@@ -244,6 +272,29 @@ mod tests {
             inbox.queues.put_quietly(|queues| queues.unread[1].since.is_some())
         };
         assert_eq!([is_behind(0, 3), is_behind(1, 3), is_behind(0, 2)], [false, true, true]);
+    }
+
+    #[test]
+    fn a_steady_flow_of_forwards_is_looked_for_in_time_and_a_lone_one_wakes_the_core() {
+        let (inbox, start) = (Inbox::new(1, Arc::default()), Instant::now());
+        let look = |at: u32, has_forward: bool| {
+            inbox.queues.put_quietly(|queues| {
+                if has_forward {
+                    queues.messages[FORWARDS].push(0, Message::Forward { number: 1, transfers: Vec::new() });
+                }
+                queues.note_forwards(start + FORWARDS_GAP * at / 2);
+                queues.messages[FORWARDS].pop();
+                queues.looks_again_at.map(|it| (it - start).div_duration_f32(FORWARDS_GAP / 2).round() as u32)
+            })
+        };
+        let looks = [look(0, true), look(10, true), look(11, true), look(12, false), look(13, false)];
+        assert_eq!(looks, [None, None, Some(13), Some(13), None]);
+
+        // The core must not sleep past that time, for nothing would wake it.
+        look(14, true);
+        let (far, test) = (Instant::now() + Duration::from_secs(600), TestChain::new(&[1]));
+        inbox.next_turn(far, Priority::Live, test.chain.genesis_committee(), &mut Vec::new());
+        assert_eq!(inbox.queues.put_quietly(|queues| queues.looks_again_at), None);
     }
 
     #[test]

@@ -26,8 +26,13 @@ impl<T> Mailbox<T> {
     /// Changes the contents, and wakes one taker.
     pub(super) fn put<R>(&self, put: impl FnOnce(&mut T) -> R) -> R {
         let result = self.put_quietly(put);
-        self.changed.notify_one();
+        self.wake();
         result
+    }
+
+    /// Wakes one taker.
+    pub(super) fn wake(&self) {
+        self.changed.notify_one();
     }
 
     /// The same, for what can wait until a taker wakes anyway.

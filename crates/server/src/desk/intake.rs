@@ -25,7 +25,7 @@ use crate::service::Service;
 const MIN_GAP: Duration = Duration::from_millis(2);
 
 /// They are gathered for up to this long while that delays no receipt. A batch's fixed costs are most of what a transfer costs here.
-const MAX_GAP: Duration = Duration::from_millis(10);
+const MAX_GAP: Duration = Duration::from_millis(25);
 
 /// A smaller batch is checked sooner than another thread is woken and has warmed its caches.
 const LEAST_HANDED_OVER: usize = 256;
@@ -91,10 +91,12 @@ impl Intake {
         }
     }
 
-    fn submit(&self, waiters: Vec<Waiter>) {
+    fn submit(&self, mut waiters: Vec<Waiter>) {
         if self.node.is_trailing() {
             return waiters.into_iter().for_each(|waiter| waiter.answer(Outcome::rejected(Code::CatchingUp)));
         }
+        // A refusal may have begun while they queued.
+        self.refuse_early(&mut waiters);
         let (batch, signed) = check(&self.node, waiters);
         if signed.is_empty() {
             return;

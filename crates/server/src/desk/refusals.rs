@@ -13,9 +13,8 @@ use tidewater_chain::Address;
 const FLOOD: usize = 16;
 
 /// The part of the time that it names, for which a `busy` stands. The machine holds back several times as much work, so it never
-/// runs dry meanwhile. Everybody is refused only briefly, for light senders' room is the first to come free.
-const SENDER_ONE_IN: u32 = 2;
-const EVERYBODY_ONE_IN: u32 = 8;
+/// runs dry meanwhile.
+const STANDS_ONE_IN: u32 = 2;
 
 /// More senders than this are no few hot ones.
 const MOST_SENDERS: usize = 1024;
@@ -29,9 +28,9 @@ struct Spell {
 }
 
 impl Spell {
-    fn extend(last: Option<Self>, now: Instant, retry_after: Duration, one_in: u32) -> Self {
+    fn extend(last: Option<Self>, now: Instant, retry_after: Duration) -> Self {
         let count = last.filter(|it| now < it.until).map_or(0, |it| it.count) + 1;
-        Self { count, until: now + retry_after / one_in, retry_after }
+        Self { count, until: now + retry_after / STANDS_ONE_IN, retry_after }
     }
 }
 
@@ -47,11 +46,11 @@ impl Refusals {
         self.senders.retain(|_, spell| now < spell.until);
         for &(sender, retry_after) in refused {
             if is_full {
-                self.everybody = Some(Spell::extend(self.everybody, now, retry_after, EVERYBODY_ONE_IN));
+                self.everybody = Some(Spell::extend(self.everybody, now, retry_after));
             }
             let last = self.senders.get(&sender).copied();
             if last.is_some() || self.senders.len() < MOST_SENDERS {
-                self.senders.insert(sender, Spell::extend(last, now, retry_after, SENDER_ONE_IN));
+                self.senders.insert(sender, Spell::extend(last, now, retry_after));
             }
         }
     }
@@ -86,7 +85,10 @@ mod tests {
         let (mut refusals, now) = (Refusals::default(), Instant::now());
         let crowd = (0..4 * MOST_SENDERS as u32).map(tidewater_chain::testing::TestNumbering::address);
         refusals.note(now, &Vec::from_iter(crowd.map(|it| (it, SLOT))), true);
-        assert_eq!([now, now + SLOT / 8].map(|at| refusals.of(at, &OTHER)), [Some(SLOT), None]);
+        assert_eq!(
+            [0, 3, 4].map(|at| refusals.of(now + SLOT * at / 8, &OTHER)),
+            [Some(SLOT), Some(SLOT), None]
+        );
         assert_eq!(refusals.senders.len(), MOST_SENDERS);
     }
 }

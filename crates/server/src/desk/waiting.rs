@@ -18,8 +18,10 @@ use super::{IfUnpayable, Intake, MAX_BATCH, Outcome, Placed, Seats, Waiter};
 use crate::progress::{Notice, Notices};
 use crate::service::Service;
 
-/// Clients that have left are forgotten at every block, and this often in a stall.
+/// Clients that have left are forgotten this often, and at every block while no more transfers than this wait. A backlog must not
+/// make each block dearer.
 const SWEEP_INTERVAL: Duration = Duration::from_secs(1);
+const SWEPT_AT_EVERY_BLOCK: usize = 4_096;
 
 /// For a while after a transfer was called busy, the rest queue for blocks anyway, and the processor is what is scarce.
 const BUSY_FOR: Duration = Duration::from_millis(500);
@@ -35,13 +37,20 @@ struct Waiting {
     pending: HashMap<TransferId, SmallVec<[Waiter; 1]>>,
     /// The last block that was searched for them.
     height: Height,
+    /// None of them has a lower last height.
+    first_expiry: Height,
     unpayable: Arc<Semaphore>,
 }
 
 pub(super) async fn serve(intake: Arc<Intake>, seats: Seats, mut notices: Notices) {
     let unpayable = Semaphore::new(MOST_UNPAYABLE).into();
-    let mut waiting =
-        Waiting { node: intake.node.clone(), pending: HashMap::default(), height: 0, unpayable };
+    let mut waiting = Waiting {
+        node: intake.node.clone(),
+        pending: HashMap::default(),
+        height: 0,
+        first_expiry: Height::MAX,
+        unpayable,
+    };
     let mut sweeps = interval(SWEEP_INTERVAL);
     sweeps.set_missed_tick_behavior(MissedTickBehavior::Delay);
     loop {
@@ -60,7 +69,9 @@ pub(super) async fn serve(intake: Arc<Intake>, seats: Seats, mut notices: Notice
                     if waiting.height % RETRY_BLOCKS == 1 {
                         waiting.retry_unpayable(&intake);
                     }
-                    waiting.sweep();
+                    if waiting.first_expiry <= waiting.height || waiting.pending.len() <= SWEPT_AT_EVERY_BLOCK {
+                        waiting.sweep();
+                    }
                 }
                 Some(Notice::Dropped(verdicts)) => waiting.dismiss(verdicts),
                 Some(Notice::DroppedAll(verdict)) => {
@@ -79,6 +90,7 @@ impl Waiting {
         for (mut waiter, verdict) in verdicts {
             match verdict {
                 Admission::Pending => {
+                    self.first_expiry = self.first_expiry.min(waiter.transfer.payment.expires);
                     let waiters = self.pending.entry(waiter.id).or_default();
                     waiter.admit(waiters.is_empty());
                     waiters.push(waiter);
@@ -152,11 +164,14 @@ impl Waiting {
 
     fn sweep(&mut self) {
         let mut overdue = Vec::new();
+        self.first_expiry = Height::MAX;
         self.pending.retain(|_, waiters| {
             waiters.retain(|waiter| !waiter.client.is_closed());
             // They have one id, and so one last height.
-            if waiters.first().is_some_and(|waiter| waiter.transfer.payment.expires <= self.height) {
-                overdue.extend(waiters.drain(..));
+            match waiters.first().map(|waiter| waiter.transfer.payment.expires) {
+                Some(expires) if expires <= self.height => overdue.extend(waiters.drain(..)),
+                Some(expires) => self.first_expiry = self.first_expiry.min(expires),
+                None => {}
             }
             !waiters.is_empty()
         });

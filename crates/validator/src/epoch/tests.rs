@@ -13,7 +13,7 @@ fn second_epoch(stakes: &[Stake]) -> (Bench, BlockId) {
     let mut bench = Bench::of(test, me);
     let (boundary, committee) =
         (bench.empty_blocks(2)[1].id(), TestChain::new(stakes).chain.committee(FIRST).clone());
-    let epoch = Epoch::new(&bench.cx, &committee, FIRST, boundary, &Recovered::default(), Draws::default());
+    let epoch = Epoch::new(&bench.cx, &committee, FIRST, boundary, &Recovered::default(), Duration::ZERO);
     (bench.consensus, bench.cx.tip_slot) = (epoch.consensus, boundary.slot);
     (bench, boundary)
 }

@@ -5,6 +5,7 @@ use tidewater_chain::testing::{BALANCE, TestChain};
 use tidewater_chain::{Claim, DEFAULT_BLOCK_LIMIT, Hash, Vote};
 
 use super::*;
+use crate::policy::leader::MAX_TRIES;
 use crate::testing::{Bench, view};
 
 const SHAPE: Shape =
@@ -18,7 +19,7 @@ impl First {
         let test = TestChain::new(&[1; 5]);
         let me = test.chain.leader(1);
         let bench = Bench::of(test, me);
-        let ours = Leader::new(&bench.cx, &bench.committee, 1, 0, &Recovered { led, ..Recovered::default() });
+        let ours = Leader::new(&bench.cx, &bench.committee, 1, &Recovered { led, ..Recovered::default() });
         Self(bench, ours)
     }
 
@@ -91,7 +92,7 @@ fn only_a_slow_disk_has_us_claim_beyond_the_next_window() {
         let far = (3..).find(|&it| leads(it) != leads(it - 1) && leads(it) != leads(it - 2)).unwrap();
         let me = leads(far);
         let mut bench = Bench::of(test, me);
-        let mut ours = Leader::new(&bench.cx, &bench.committee, 1, 0, &Recovered::default());
+        let mut ours = Leader::new(&bench.cx, &bench.committee, 1, &Recovered::default());
         (1..Window(far - 2).first()).for_each(|slot| bench.certify(Claim::Skip(slot)));
         bench.cx.effects.cast(bench.cx.signer.sign_vote(Vote::Skip(1)));
         bench.cx.effects.begin(bench.cx.now + Duration::from_millis(sync_ms));
@@ -109,7 +110,7 @@ fn a_quick_disk_has_us_claim_the_next_window_only_when_the_present_one_is_half_o
         let next = (2..).find(|&it| leads(it) != leads(it - 1)).unwrap();
         let (me, begins) = (leads(next), Window(next - 1).first());
         let mut bench = Bench::of(test, me);
-        let mut ours = Leader::new(&bench.cx, &bench.committee, 1, 0, &Recovered::default());
+        let mut ours = Leader::new(&bench.cx, &bench.committee, 1, &Recovered::default());
         (1..begins).for_each(|slot| bench.certify(Claim::Skip(slot)));
         bench.cx.effects.cast(bench.cx.signer.sign_vote(Vote::Skip(1)));
         bench.cx.effects.begin(bench.cx.now + Duration::from_millis(sync_ms));
@@ -138,6 +139,21 @@ fn a_block_holds_only_what_can_be_paid_and_nothing_twice() {
     let transfers = [paid, unpaid, small, small].map(own).to_vec();
     ours.on_own(&mut bench.cx, Traffic::Ordinary, transfers);
     assert_eq!(first.next_block(Some(1)).unwrap().body().transfers(), [paid, small]);
+}
+
+#[test]
+fn a_backlog_is_tried_a_part_at_each_tick_and_holds_up_no_other_event() {
+    let mut first = First::new(0);
+    first.next_block(Some(1)).unwrap();
+    let First(bench, ours) = &mut first;
+    let transfer = bench.test.transfer(0, 1, 2 * BALANCE, 0, 10);
+    let junk = Forwarded { forwarder: bench.cx.me, id: transfer.id(&bench.cx.chain.id()), transfer };
+    ours.on_own(&mut bench.cx, Traffic::Ordinary, vec![junk; 3 * MAX_TRIES]);
+    for parts in 1..=3 {
+        (0..3).for_each(|_| _ = first.poll(Some(1)));
+        assert_eq!((first.1.intake.served(), first.1.due), (parts * MAX_TRIES, Some(first.0.cx.now)));
+        first.1.on_tick();
+    }
 }
 
 #[test]
@@ -218,7 +234,7 @@ fn what_we_have_taken_for_a_window_is_kept_when_absent_leaders_before_it_return(
     let far = (4..).find(|&it| (1..=3).all(|back| leads(it) != leads(it - back))).unwrap();
     let (me, absent) = (leads(far), leads(far - 1));
     let mut bench = Bench::of(test, me);
-    let mut ours = Leader::new(&bench.cx, &bench.committee, 1, 0, &Recovered::default());
+    let mut ours = Leader::new(&bench.cx, &bench.committee, 1, &Recovered::default());
     (1..Window(far - 3).first()).for_each(|slot| bench.certify(Claim::Skip(slot)));
     let mut hear_all_but = |bench: &mut Bench, silent: Option<ValidatorId>| {
         for _ in 0..100 {
@@ -240,7 +256,7 @@ fn nothing_is_taken_for_a_window_that_we_have_given_up() {
     let ours = (1..).find(|&it| (1..=2).all(|ahead| leads(it) != leads(it + ahead))).unwrap();
     let me = leads(ours);
     let mut bench = Bench::of(test, me);
-    let mut leader = Leader::new(&bench.cx, &bench.committee, 1, 0, &Recovered::default());
+    let mut leader = Leader::new(&bench.cx, &bench.committee, 1, &Recovered::default());
     let expected = [1..Window(ours).first(), Window(ours).last()..Window(ours).last() + 1].map(|skipped| {
         skipped.for_each(|slot| bench.certify(Claim::Skip(slot)));
         leader.expect_transfers(&bench.cx, view!(bench));
@@ -262,7 +278,7 @@ fn under_a_cap_the_fee_account_pays_only_in_a_block_that_was_tried_on_its_parent
     let (me, chain_id) = (test.chain.leader(1), test.chain.id());
     let transfers = [0, 1].map(|sender| test.transfer(sender, 2, 5, 0, 9));
     let mut bench = Bench::of(test, me);
-    let mut ours = Leader::new(&bench.cx, &bench.committee, 1, 0, &Recovered::default());
+    let mut ours = Leader::new(&bench.cx, &bench.committee, 1, &Recovered::default());
     ours.expect_transfers(&bench.cx, view!(bench));
     let (cx, footing) = (&mut bench.cx, Footing::Above(Header::GENESIS.id(&chain_id), None));
     ours.builder = Some(Builder::new(1, footing, cx.now + cx.timing.slot, cx.timing, &cx.tuning));
@@ -282,7 +298,7 @@ fn with_three_transfers(protocol: u16, footing: fn(BlockId) -> Footing) -> (Firs
     let (me, chain_id) = (test.chain.leader(1), test.chain.id());
     let transfers = [0, 1, 2].map(|reference| test.transfer(0, 2, 5, reference, 9));
     let mut bench = Bench::of(test, me);
-    let mut ours = Leader::new(&bench.cx, &bench.committee, 1, 0, &Recovered::default());
+    let mut ours = Leader::new(&bench.cx, &bench.committee, 1, &Recovered::default());
     ours.expect_transfers(&bench.cx, view!(bench));
     let Bench { cx, peers, .. } = &mut bench;
     let (place, close_at) = ((1, footing(cx.chain.genesis_block())), cx.now + cx.timing.slot);

@@ -15,7 +15,7 @@ use super::admission::{Warrant, end_of};
 use crate::blocks::Successor;
 use crate::boundary::{EpochChecked, Output, rivalry};
 use crate::consensus::{self, Consensus};
-use crate::epoch::{Draws, Epoch};
+use crate::epoch::Epoch;
 use crate::replies::Replies;
 use crate::view::view;
 use crate::{Command, Halt, Message, Note, Recipients, Time, Validator};
@@ -534,11 +534,8 @@ impl Validator {
                 (signing.led.max(first_slot - 1), signing.witness_from.max(first_slot));
         }
         self.cx.timing = crate::policy::Timing::of(&next.rules);
-        let draws = Draws {
-            spread: self.cx.timing.tick.mul_f32(self.cx.rng.random()),
-            intake_seed: self.cx.rng.random(),
-        };
-        let epoch = Epoch::new(&self.cx, committee, first_slot, block, &log, draws);
+        let spread = self.cx.timing.tick.mul_f32(self.cx.rng.random());
+        let epoch = Epoch::new(&self.cx, committee, first_slot, block, &log, spread);
         // One who comes only after the retirement has no late votes to count.
         let has_retired = self.cx.is_retired(self.first_slot());
         let previous = std::mem::replace(&mut self.epoch, epoch).consensus;

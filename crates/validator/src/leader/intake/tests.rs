@@ -18,7 +18,7 @@ fn transfer(number: usize) -> Transfer {
 }
 
 fn next_leader() -> Intake {
-    let mut intake = Intake::new(10, DEFAULT_BLOCK_LIMIT, 1);
+    let mut intake = Intake::new(10, DEFAULT_BLOCK_LIMIT);
     intake.expect(Some(Window(1)));
     intake
 }
@@ -84,14 +84,29 @@ fn each_forwarder_finds_its_share_of_the_room_and_no_more() {
 }
 
 #[test]
-fn the_heaviest_sender_gets_one_turn_in_eight_beyond_its_forwarders() {
+fn in_a_backlog_forwarders_get_equal_turns_and_each_ones_oldest_go_first() {
     let mut intake = next_leader();
     let heavy = |amount| Transfer { payment: Payment { amount, ..transfer(0).payment }, ..transfer(0) };
-    intake.take(Time::ZERO, LIAR, Traffic::Ordinary, (1..=200).map(heavy).collect());
+    let brought = Vec::from_iter((1..=100).map(heavy).chain((1..100).map(transfer)));
+    intake.take(Time::ZERO, LIAR, Traffic::Ordinary, brought.clone());
     forward(&mut intake, HONEST, 1..200);
     while check(&mut intake).is_some() {}
-    let tried = std::iter::from_fn(|| intake.pop()).take(160);
-    assert_eq!(tried.filter(|it| it.forwarder == LIAR).count(), 20 + 70);
+    let tried = std::iter::from_fn(|| intake.pop()).take(300);
+    assert_eq!(Vec::from_iter(tried.filter(|it| it.forwarder == LIAR).map(|it| it.transfer)), brought[..150]);
+}
+
+#[test]
+fn a_job_grows_while_the_close_is_far_off_but_never_past_that_time() {
+    let due = |unhurried_ms, waiting| {
+        let mut intake = next_leader();
+        intake.take_time(Time::from_millis(unhurried_ms));
+        forward(&mut intake, HONEST, 0..waiting);
+        let at = intake.deadline().unwrap();
+        (at, intake.poll_job(at, DEFAULT_BLOCK_LIMIT).unwrap().0.len())
+    };
+    let jobs = [due(300, 400), due(300, 600), due(4, 100), due(0, 100), due(0, 400)];
+    let expected = [(10, 400), (0, 600), (4, 100), (1, 100), (0, 256)];
+    assert_eq!(jobs, expected.map(|(ms, size)| (Time::from_millis(ms), size)));
 }
 
 #[test]
