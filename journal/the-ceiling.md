@@ -38,8 +38,8 @@ Without the queue by sender, a forwarder of 0.3.0, which marks no piles, can hav
 
 A signature costs 12 µs in a batch of 8, 8 in one of 64, and under 5 in one of 1,024. Only a block's close is in a hurry.
 
-- The API gathers for up to 25 ms while that misses no block, where it took 10.
-- A leader's checks wait for 512 transfers or 10 ms until 40 ms before the close, where they waited 1 ms.
+- The API gathers for a quarter of the time that is left to reach the open block, and up to 25 ms, where it took up to 10.
+- A leader's checks wait for 512 transfers or 10 ms until 90 ms before the close, where they waited 1 ms.
 - While forwards come less than 2 ms apart, the core takes them once a millisecond, and none wakes it. A forward no longer runs the validator's nine prompt timers, unless one is due.
 - A leader finds each account once, for both its trial and its slice, and copies each transfer twice less.
 

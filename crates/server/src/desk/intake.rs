@@ -27,6 +27,9 @@ const MIN_GAP: Duration = Duration::from_millis(2);
 /// They are gathered for up to this long while that delays no receipt. A batch's fixed costs are most of what a transfer costs here.
 const MAX_GAP: Duration = Duration::from_millis(25);
 
+/// They use only one part in so many of the time that is left, or a block's last slices would be fuller, and its votes later.
+const SLACK_ONE_IN: u32 = 4;
+
 /// A smaller batch is checked sooner than another thread is woken and has warmed its caches.
 const LEAST_HANDED_OVER: usize = 256;
 
@@ -66,7 +69,8 @@ impl Intake {
         let mut last_batch = None::<Instant>;
         loop {
             self.scheduler.wanted(queue).await;
-            let due = last_batch.map(|it| (*self.unhurried_until.lock()).clamp(it + MIN_GAP, it + MAX_GAP));
+            let slack = |since| self.unhurried_until.lock().saturating_duration_since(since);
+            let due = last_batch.map(|it| it + (slack(it) / SLACK_ONE_IN).clamp(MIN_GAP, MAX_GAP));
             if let Some(due) = due.filter(|&due| Instant::now() < due) {
                 tokio::select! {
                     () = sleep_until(due.into()) => {}
