@@ -720,6 +720,7 @@ The first 47 are numbered by their harm, worst first. Those that are still open 
 - [680. Before a longer slot, a till's transfer lived for three blocks](bugs/bug-680-a-tills-three-blocks.md)
 - [681. A client keeps the waits that it began with](bugs/bug-681-a-clients-first-waits.md)
 - [711. After an overload, blocks went straight back to a size that the line does not carry](bugs/bug-711-the-first-measure-was-too-high.md)
+- [801. A wholly new committee could never change again](bugs/bug-801-peaks-only-at-the-boundary.md)
 - [800. `enact` refused just after the last upgrade](bugs/bug-800-enact-saw-a-former-link.md)
 - [700. Unchecked slices of a rival held up the notarized block](bugs/bug-700-a-rival-holds-up-the-fetch.md)
 - [701. One peer's flood passed for a slow machine](bugs/bug-701-a-flood-passes-for-a-backlog.md)

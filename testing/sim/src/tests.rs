@@ -40,6 +40,14 @@ fn seeds_that_once_failed_pass() {
     }
 }
 
+/// In each, a wholly new committee starts on a boundary block that only a suffix block has made final.
+#[test]
+fn newcomers_take_the_peaks_of_history_from_leavers_though_the_boundary_block_is_above_their_tip() {
+    for seed in [3_008_770_009, 4_003_770_031] {
+        assert_eq!(play(&Plan::draw(seed), false).0, Ok(()), "seed {seed}");
+    }
+}
+
 #[test]
 fn seeds_with_collectors_pass_and_bypass_them() {
     let first = draw::FIRST_SEED_WITH_COLLECTORS;

@@ -22,7 +22,7 @@ pub(super) struct PeaksQuery {
     height: Height,
     /// That of the epoch whose members are asked.
     first_slot: Slot,
-    /// The committee before, if the query began at its last block, and before it had retired.
+    /// The committee before, if the query began at one of its blocks, and before it had retired.
     former: Option<Arc<Committee>>,
     /// The hash of each one's answer.
     answers: BTreeMap<ValidatorId, Hash>,
@@ -32,7 +32,8 @@ pub(super) struct PeaksQuery {
 impl PeaksQuery {
     pub(super) fn new(cx: &Context, view: View) -> Self {
         let (tip, first_slot) = (view.ledger().tip(), view.votor().first_slot());
-        let is_at_boundary = tip.slot < first_slot && cx.chain.is_boundary(tip) && !cx.is_retired(tip.slot);
+        // The boundary block may be above the tip, for one that a suffix block has made final waits for the next epoch's first.
+        let is_at_boundary = tip.slot < first_slot && !cx.is_retired(tip.slot);
         Self {
             height: tip.height,
             first_slot,

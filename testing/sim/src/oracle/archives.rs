@@ -17,8 +17,6 @@ use crate::paths::Paths;
 use crate::plan::Plan;
 use crate::{MS, Micros, SECOND};
 
-/// Nobody is excused from storage sooner.
-const SILENCE: Micros = 60 * SECOND;
 /// That is every possible loss among ten holders, and the likeliest to hurt among more.
 const MOST_LOSSES_TRIED: usize = 1 << 10;
 
@@ -34,7 +32,7 @@ pub(crate) struct Archives<'a> {
     /// The shares of each volume that each validator has ever had durably, and those in its last file.
     held: BTreeMap<(Volume, ValidatorId), [BTreeSet<ShareId>; 2]>,
     dealer: RefCell<Dealer>,
-    /// When an archivist last heard from a peer, and when it last did so after a [`SILENCE`].
+    /// When an archivist last heard from a peer, and when it last did so after a [`Self::silence`].
     heard: BTreeMap<(ValidatorId, ValidatorId), [Micros; 2]>,
     released: BTreeSet<ValidatorId>,
     /// Who has rebuilt something for a client since the healing.
@@ -128,9 +126,15 @@ impl<'a> Archives<'a> {
         true
     }
 
+    /// Nobody is excused from storage sooner.
+    fn silence(&self) -> Micros {
+        self.cluster.chain.long_absence().as_micros() as Micros
+    }
+
     pub(crate) fn on_heard(&mut self, now: Micros, from: ValidatorId, to: ValidatorId) {
+        let silence = self.silence();
         let [last, returned] = self.heard.entry((to, from)).or_default();
-        *returned = if now >= *last + SILENCE { now } else { *returned };
+        *returned = if now >= *last + silence { now } else { *returned };
         *last = now;
     }
 
@@ -138,7 +142,7 @@ impl<'a> Archives<'a> {
     fn may_excuse(&self, now: Micros, id: ValidatorId, Epoch { committee, .. }: &Epoch) -> bool {
         let is_silent = |peer: &ValidatorId| {
             let [last, returned] = self.heard.get(&(id, *peer)).copied().unwrap_or_default();
-            *peer != id && (now >= last + SILENCE || (returned > 0 && now < returned + 5 * SECOND))
+            *peer != id && (now >= last + self.silence() || (returned > 0 && now < returned + 5 * SECOND))
         };
         committee.exceeds(committee.ids().filter(is_silent).map(|it| committee.stake(it)).sum(), 20)
     }
