@@ -2,6 +2,7 @@
 """A devnet for tests, on free ports and in a temporary folder.
 
 Run as a program, it prints the devnet's JSON and its `dir` on one line, and lives until its input closes.
+Its arguments go to `tidewater devnet`.
 It uses the program named by $TIDEWATER, or else the debug build.
 """
 
@@ -64,9 +65,9 @@ def running(command, **options):
 
 
 @contextlib.contextmanager
-def devnet():
+def devnet(*more: str):
     with tempfile.TemporaryDirectory(prefix="tidewater-") as folder:
-        options = ["--validators", str(VALIDATORS), "--api-port", str(free_ports()), "--dir", folder]
+        options = ["--validators", str(VALIDATORS), "--api-port", str(free_ports()), "--dir", folder, *more]
         with running([PROGRAM, "devnet", "--json", *options], stdout=subprocess.PIPE, text=True) as process:
             line = process.stdout.readline()
             if '"apis"' not in line:
@@ -76,6 +77,6 @@ def devnet():
 
 
 if __name__ == "__main__":
-    with devnet() as started:
+    with devnet(*sys.argv[1:]) as started:
         print(json.dumps(started), flush=True)
         sys.stdin.read()

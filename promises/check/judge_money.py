@@ -1,7 +1,8 @@
-"""The judge's rules for fees, issuance and their limits: D99 to D103. The replay holds each transfer against them."""
+"""The judge's rules for fees, issuance and their limits: D99 to D103, and for freezes. The replay holds each transfer against them."""
 
 from typing import TYPE_CHECKING, Any
 
+from formats import from_json, key_of, nonce_of
 from record import S
 
 if TYPE_CHECKING:
@@ -15,6 +16,8 @@ def decide(j: "Judge") -> None:
         totals(j)
     if any("money-limits" in order for order in j.r.orders):
         limits(j)
+    if any("freezes" in order for order in j.r.orders):
+        freezes(j)
 
 
 def rules_at(j: "Judge", height: int) -> dict[str, Any]:
@@ -46,3 +49,15 @@ def limits(j: "Judge") -> None:
         # As `TidewaterAccountsNearCap`. The gauges need not be of one instant.
         due = {j.accounts[it] > 0.8 * rules_at(j, it).get("max_accounts", 2**31) for it in range(gauges["height"] - 2, gauges["height"] + 3) if 0 <= it <= j.tip}
         j.case("D102", not due or (gauges["accounts"] > 0.8 * gauges["max_accounts"]) in due, f"node {q['validator']} alerts wrongly, by {gauges}")
+
+
+def freezes(j: "Judge") -> None:
+    sent = [q for q in j.requests if q.get("purpose") == "limits"]
+    for code in ("sender_frozen", "receiver_frozen", "not_guardian", "frozen_since"):
+        j.case("D1 D782", any(q["status"] == 422 and q["body"]["code"] == code for q in sent), f"nothing was refused as {code}")
+    paid = [it for q in sent if j.g.transfer_id(it := from_json(q["transfer"])) in j.places]
+    j.case("D1 D780", any(nonce_of(it) is not None for it in paid), "nothing with a nonce was paid")
+    j.case("D1 D784", any(it[72:76] == b"thaw" for it in paid), "no thaw was obeyed")
+    for q in (q for q in j.requests if q.get("purpose") == "balance" and q["status"] == 200 and q["body"]["height"] <= j.tip):
+        height, said = q["body"]["height"], q["body"].get("frozen", False)
+        j.answer("D782", q["validator"], q["at_us"], said == (key_of(q["body"]["address"]) in j.frozen_after[height]), f"frozen is {said} at height {height}")

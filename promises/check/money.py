@@ -37,6 +37,30 @@ class Money(Side):
                 self.repeat(0.2, self.pay_at_limits, issuers, collectors, customers, until_us=self.end_us - 5_000_000)
             self.over.wait(8)
 
+    def do_freezes(self) -> None:
+        """Names an issuer and a guardian, who freezes and thaws it and some customers while they pay."""
+        guardian, issuer, *customers = (os.urandom(32) for _ in range(8))
+        self.enact(self.dir / "change-0", issuer, "--guardian", address(public(guardian)), "--max-supply", 2**64 - 1, "--max-accounts", 10**6)
+        while epoch_of(self.slot) == 0:
+            if self.over.wait(0.2):
+                return
+        for _ in range(PAYERS // 2):
+            self.repeat(0.2, self.pay_or_order, guardian, [issuer, *customers], until_us=self.end_us - 5_000_000)
+
+    def pay_or_order(self, guardian: bytes, suspects: list[bytes]) -> None:
+        """Some thaws are as of long ago, and some orders are a stranger's."""
+        node, suspect, least = random.choice(self.honest), random.choice(suspects), self.genesis.least
+        nonce = random.choice([None, random.randrange(2**27)])
+        if random.random() < 0.3:
+            thaw = b"thaw" + os.urandom(4) + max(0, self.height - random.choice([0, 0, 30])).to_bytes(8, "little")
+            reference = random.choice([b"freeze" + os.urandom(10), thaw, thaw])
+            transfer = self.signed(random.choice([guardian] * 5 + [suspect]), public(suspect), 0, reference=reference, nonce=nonce)
+        else:
+            sender, receiver, amount = random.choice([(self.secret(), suspect, 3 * least), (suspect, self.secret(), least)])
+            transfer = self.signed(sender, public(receiver), amount, nonce=nonce)
+        self.ask("limits", node, "/v1/transfers?wait_ms=3000", transfer)
+        self.ask("balance", random.choice(self.honest), f"/v1/accounts/{address(public(suspect))}")
+
     def enact(self, folder: Path, issuer: bytes, *changes: object) -> None:
         (folder / "approvals").mkdir(parents=True)
         (key := folder / "issuer.key").touch(0o600)

@@ -61,6 +61,27 @@ impl Connection {
         self.0.distinct(payment.0).map(Payment).map_err(failed)
     }
 
+    fn with_nonce(&self, payment: &Payment) -> PyResult<Payment> {
+        self.0.with_nonce(payment.0).map(Payment).map_err(failed)
+    }
+
+    fn prepare_order(&self, guardian: &str, account: &str, thaws: bool) -> PyResult<Call> {
+        let (client, guardian, account) =
+            (self.0.clone(), values::address(guardian)?, values::address(account)?);
+        Ok(Call::new(async move {
+            let order = match thaws {
+                true => client.prepare_thaw(guardian, account).await,
+                false => client.prepare_freeze(guardian, account).await,
+            };
+            order.map(Payment).map_err(failed)
+        }))
+    }
+
+    fn is_frozen(&self, address: &str) -> PyResult<Call> {
+        let (client, address) = (self.0.clone(), values::address(address)?);
+        Ok(Call::new(async move { client.balance(&address).await.map(|it| it.frozen).map_err(failed) }))
+    }
+
     fn sign_prepared(&self, key: &SecretKey, payment: &Payment) -> PyResult<Transfer> {
         Ok(Transfer(self.0.sign_prepared(key.for_payment(payment)?, payment.0)))
     }

@@ -27,22 +27,27 @@ pub(crate) struct Payment(pub(crate) chain::Payment);
 #[pymethods]
 impl Payment {
     #[new]
-    #[pyo3(signature = (*, sender, receiver, amount, reference, expires))]
+    #[pyo3(signature = (*, sender, receiver, amount, reference, expires, nonce=None))]
     fn new(
         sender: &str,
         receiver: &str,
         amount: i128,
         reference: Option<&str>,
         expires: Height,
+        nonce: Option<u32>,
     ) -> PyResult<Self> {
         let (receiver, reference) = destination(receiver, reference)?;
-        Ok(Self(chain::Payment {
+        let plain = chain::Payment {
             sender: address(sender)?,
             receiver,
             amount: amount.try_into().map_err(|_| invalid("an amount cannot be negative, or reach 2^64"))?,
             reference,
             expires,
-        }))
+        };
+        let payment = nonce.map_or(Some(plain), |nonce| plain.with_nonce(nonce));
+        payment
+            .map(Self)
+            .ok_or_else(|| invalid("a nonce must be below 2^27, and its payment's expires below 2^36"))
     }
 
     #[getter]
@@ -77,7 +82,17 @@ impl Payment {
 
     #[getter]
     fn expires(&self) -> Height {
-        self.0.expires
+        self.0.last_height()
+    }
+
+    #[getter]
+    fn nonce(&self) -> Option<u32> {
+        self.0.nonce()
+    }
+
+    #[getter]
+    fn guardian_order(&self) -> Option<&'static str> {
+        self.0.guardian_order().map(|it| it.name())
     }
 
     #[staticmethod]
@@ -90,11 +105,12 @@ impl Payment {
     }
 
     fn __repr__(&self) -> String {
-        let chain::Payment { sender, receiver, amount, expires, .. } = self.0;
-        let reference = self.reference();
+        let chain::Payment { sender, receiver, amount, .. } = self.0;
+        let (reference, expires) = (self.reference(), self.expires());
+        let nonce = self.nonce().map(|it| format!(", nonce={it}")).unwrap_or_default();
         format!(
             "Payment(sender=\"{sender}\", receiver=\"{receiver}\", amount={amount}, reference={reference:?}, \
-             expires={expires})"
+             expires={expires}{nonce})"
         )
     }
 }

@@ -72,13 +72,29 @@ class Client:
         return await self._sign_plainly(signer, _payment(signer, order, expires))
 
     async def _sign_new(self, signer: Key | Signer, order: Order, expiry: int) -> Transfer:
-        """Makes a transfer that differs from this client's others, and with a `Key` from every other client's."""
+        """Makes a transfer that differs from every other: by its signature with a `Key`, and else by a nonce."""
         payment = _payment(signer, order, expiry)
         if order.reference is not None:
             payment = self._connection.distinct(payment)
         if isinstance(signer, Key):
             return self._connection.sign_prepared(signer._secret, payment)
+        if order.reference is not None:
+            payment = self._connection.with_nonce(payment)
         return await self._sign_plainly(signer, payment)
+
+    async def sign_freeze(self, guardian: Key | Signer, account: str) -> Transfer:
+        """The order that stops `account` from paying and from being paid. Submit it like any transfer."""
+        order = await calls.start(self._connection.prepare_order(guardian.address, account, False))
+        return await self._sign_plainly(guardian, order)
+
+    async def sign_thaw(self, guardian: Key | Signer, account: str) -> Transfer:
+        """The order that ends the freezes up to the present height. It is refused after a later one."""
+        order = await calls.start(self._connection.prepare_order(guardian.address, account, True))
+        return await self._sign_plainly(guardian, order)
+
+    async def is_frozen(self, address: str) -> bool:
+        """On one node's word, and as up to date as `balance`."""
+        return await calls.start(self._connection.is_frozen(address))
 
     async def _sign_plainly(self, signer: Key | Signer, payment: Payment) -> Transfer:
         if isinstance(signer, Key):

@@ -1,6 +1,6 @@
 // What an account holds. With no height to go by, an answer must reflect a read barrier.
 
-import { money, struct, u64 } from "./codec.js";
+import { bool, money, optional, struct, u64 } from "./codec.js";
 import { hasCode, Problem } from "./errors.js";
 import { BalanceProof, type Header } from "./formats.js";
 import type { Api } from "./http.js";
@@ -11,12 +11,14 @@ import { checkBalance, type ProvenBalance } from "./verify.js";
 /** A validator that has no snapshot, or only an earlier one, will have the next. */
 const NO_SNAPSHOT_YET = ["not_found", "catching_up"];
 
-const Balance = struct({ balance: money, height: u64 });
+const Balance = struct({ balance: money, height: u64, frozen: optional(bool) });
 
 /** What an account held after the block at `height`. */
 export interface Balance {
   balance: bigint;
   height: number;
+  /** It is there only if the guardian has frozen the account. */
+  frozen?: true;
 }
 
 export class Balances {
@@ -100,7 +102,7 @@ async function read(api: Api, address: string, least: number): Promise<Balance> 
   const path = `/v1/accounts/${address}`;
   // A node of 0.1.0 knows no `min_height`.
   const plainly = (error: unknown) => (hasCode(error, ["malformed"]) ? api.request(path) : Promise.reject(error));
-  const { balance, height } = Balance.read(await api.since(least).request(path).catch(plainly));
+  const { balance, height, frozen } = Balance.read(await api.since(least).request(path).catch(plainly));
   ensureReached(height, least);
-  return { balance: BigInt(balance), height };
+  return { balance: BigInt(balance), height, ...(frozen && { frozen }) };
 }

@@ -10,7 +10,7 @@ import { attempt, ensure, Invalid, type Check } from "./errors.js";
 import { Genesis, Hash, Header, Payment, Protocol, Settings, Transfer, UnprovenEntry } from "./formats.js";
 import type { BlockId, Currency, Entry, EpochChangeProof, Receipt } from "./formats.js";
 import type { VoteKey } from "./keys.js";
-import { checkMoney, moneyAfter, type Money } from "./money.js";
+import { checkGuardianAllowed, checkMoney, moneyAfter, type Money } from "./money.js";
 import { checkParametersExist, isKnown, nameOf, neededFor, PROTOCOL } from "./protocol.js";
 import { Amount, readSignature, senderOf, type Order, type RawSignature, type Signer } from "./signing.js";
 import { firstHeightFor } from "./spans.js";
@@ -40,7 +40,7 @@ const KINDS = [
 type Kind = (typeof KINDS)[number];
 
 /** A payment, whose sender may be left to its signer. It needs a `reference`, unless its receiver has a tag. */
-export type Unsigned = Order & { expires: number; sender?: string };
+export type Unsigned = Order & { expires: number; nonce?: number; sender?: string };
 
 /** Each transfer's id and signature when that passed. One that was signed here is not checked again to be sent. */
 const wellSigned = new WeakMap<Transfer, string>();
@@ -101,6 +101,7 @@ function firstMoney({ protocol, parameters: { least_balance }, settings = [] }: 
   ensure(new Set(names).size === names.length, "BadGenesis", "it sets a parameter twice");
   ensure(protocol > 1 || !settings.length, "BadGenesis", "settings need protocol 2");
   checkParametersExist(settings, protocol, "BadGenesis");
+  checkGuardianAllowed(protocol, settings, "BadGenesis");
   const plain = { fee: "0", least_balance, former_issuers: [] };
   if (isKnown(protocol)) {
     ensure(!settings.some((it) => "issuer" in it && it.issuer.consent), "BadGenesis", "its issuer takes no consent");
@@ -204,7 +205,7 @@ export class Chain {
   /** What the sender of a checked receipt paid besides the amount, unless its epoch is not known. */
   feeOf({ transfer, block }: Receipt): bigint | undefined {
     const money = this.#epochs[epochOf(block.header.slot)]?.money;
-    return money && BigInt(money.issuer === transfer.payment.sender ? 0 : money.fee);
+    return money && BigInt(money.issuer === transfer.payment.sender || transfer.payment.amount === "0" ? 0 : money.fee);
   }
 
   /** @internal The same chain, with no epoch change known. */
@@ -305,10 +306,10 @@ export class Chain {
     return this.#signed(signer, payment, await signer.sign(this.#paymentMessage(payment)));
   }
 
-  /** @internal Likewise, but an `Account`'s signature tells this transfer from an equal one of another run. */
-  async signOwn(signer: Signer, fields: Unsigned): Promise<Transfer> {
+  /** @internal Likewise, but unlike an equal transfer of another run: by an `Account`'s signature, or else by the `nonce`. */
+  async signOwn(signer: Signer, fields: Unsigned, nonce?: number): Promise<Transfer> {
     const payment = this.#paymentBy(signer, fields);
-    if (!isAccountOf(signer, payment.sender)) return this.signAsync(signer, fields);
+    if (!isAccountOf(signer, payment.sender)) return this.signAsync(signer, { ...payment, nonce });
     return this.#signed(signer, payment, Account.prototype.signHedged.call(signer, this.#paymentMessage(payment)));
   }
 

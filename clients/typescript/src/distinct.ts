@@ -1,8 +1,9 @@
 // Equal payments with one last height are one transfer to the chain, and it is paid once.
 
+import { randomBytes } from "@noble/hashes/utils.js";
 import type { Chain } from "./chain.js";
 import { Duplicate, ensure } from "./errors.js";
-import { type Hash, type Payment, type Receipt, Transfer } from "./formats.js";
+import { type Hash, NONCES, type Payment, type Receipt, Transfer } from "./formats.js";
 import { lastExpiry } from "./spans.js";
 
 /** By last height, the ids of the payments that the clients of a chain have prepared. */
@@ -21,6 +22,12 @@ export function distinctExpiry(chain: Chain, payment: Payment, height: number): 
     byExpiry.set(expires, ids.add(id));
     return expires;
   }
+}
+
+/** A random nonce, if the blocks above `height` take one. */
+export function nonceAbove(chain: Chain, height: number): number | undefined {
+  if (chain.epochAtHeight(height + 1).parameters.protocol < 3) return undefined;
+  return randomBytes(4).reduce((sum, byte) => sum * 256 + byte, 0) % NONCES;
 }
 
 /**

@@ -89,6 +89,11 @@ const REASONS = {
   above_max_supply: "it would mint beyond the most supply",
   former_issuer: "a former issuer can neither pay nor be paid",
   issuer_to_itself: "the issuer cannot pay itself",
+  sender_frozen: "the guardian has frozen the sender",
+  receiver_frozen: "the guardian has frozen the receiver",
+  not_guardian: "only the guardian can freeze and thaw",
+  frozen_since: "the account has been frozen since this thaw was signed",
+  too_many_frozen: "too many accounts are frozen",
   too_early: "its last height is too far ahead",
 };
 export type Reason = keyof typeof REASONS;

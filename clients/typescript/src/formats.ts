@@ -63,6 +63,7 @@ const Parameter = choice({
   proofs: u16,
   extension: closed({ name: string, value: string }),
   slot_ms: u32,
+  guardian: Address,
 });
 export type Parameter = Value<typeof Parameter>;
 
@@ -92,14 +93,30 @@ export type Genesis = Value<typeof Genesis>;
 export const Reference = fixed(16);
 export const Signature = fixed(64);
 
-export const Payment = closed({
-  sender: Address,
-  receiver: Address,
-  amount: money,
-  reference: Reference,
-  expires: u64,
-});
-export type Payment = Value<typeof Payment>;
+/** Every nonce is below this. */
+export const NONCES = 2 ** 27;
+const paid = { sender: Address, receiver: Address, amount: money, reference: Reference };
+const SpeltPayment = closed({ ...paid, expires: u64, nonce: option(u32) });
+const SignedPayment = struct({ ...paid, expires: wideU64 });
+
+/** A `nonce` tells apart equal payments of an outside signer. In bytes it is the upper bits of `expires`. */
+export type Payment = Omit<Value<typeof SpeltPayment>, "nonce"> & { nonce?: number };
+export const Payment: Codec<Payment> = {
+  read(json) {
+    const { nonce, ...plain } = SpeltPayment.read(json);
+    if (nonce === null) return plain;
+    ensure(
+      nonce < NONCES && plain.expires < 2 ** 36,
+      "Malformed",
+      "expected a nonce below 2^27, and expires below 2^36",
+    );
+    return { ...plain, nonce };
+  },
+  bytes({ nonce, ...plain }) {
+    if (nonce === undefined) return SignedPayment.bytes(plain);
+    return SignedPayment.bytes({ ...plain, expires: String((BigInt(NONCES + nonce) << 36n) | BigInt(plain.expires)) });
+  },
+};
 
 export const Transfer = struct({ payment: Payment, signature: Signature });
 export type Transfer = Value<typeof Transfer>;

@@ -5,6 +5,7 @@ export type { Outcome } from "./batch.js";
 export { Client } from "./client.js";
 export { Account } from "./crypto.js";
 export { standsFor } from "./distinct.js";
+export { guardianOrder } from "./guardian.js";
 export { epochsFile, extendChain, readEpochs } from "./epochs.js";
 export { Duplicate, Expired, Invalid, Problem, Unanswered, type Check, type Reason } from "./errors.js";
 export { verifyEvidence } from "./evidence.js";

@@ -17,6 +17,7 @@ export type Money = Readonly<{
   least_balance: string;
   max_accounts?: number;
   currency?: Currency;
+  guardian?: Address;
 }>;
 
 /** The rules after `settings`, which are not judged. */
@@ -39,6 +40,11 @@ export function checkCurrency(present: Money, settings: Parameter[], check: Chec
   ensure(!present.currency || !settings.some((it) => "currency" in it), check, "currency is set for good");
 }
 
+/** `protocol` is that of the genesis, or of the epoch that the proposal ends. */
+export function checkGuardianAllowed(protocol: number, settings: Parameter[], check: Check): void {
+  ensure(protocol >= 3 || !settings.some((it) => "guardian" in it), check, "a guardian needs protocol 3");
+}
+
 /** Judges the other `settings`, all but their consents. */
 export function checkMoney(present: Money, settings: Parameter[], check: Check): void {
   const rule = (holds: unknown, detail: string) => ensure(holds, check, detail);
@@ -57,6 +63,13 @@ export function checkMoney(present: Money, settings: Parameter[], check: Check):
     "a fee needs a fee_account, and a max_fee that covers it",
   );
   rule(!issuer || (max_supply && issuer !== fee_account), "an issuer needs a max_supply, and is not the fee_account");
+  if (next.guardian) {
+    rule(!hasSmallOrder(next.guardian), "anyone could sign for the address of the guardian");
+    rule(
+      ![issuer, ...next.former_issuers].includes(next.guardian),
+      "the guardian cannot be the issuer, or a former one",
+    );
+  }
   for (const address of [issuer ?? [], fee_account ?? []].flat()) {
     rule(!hasSmallOrder(address), "anyone could sign for the address of the issuer or the fee_account");
     rule(!next.former_issuers.includes(address), "a former issuer cannot be the issuer or the fee_account");

@@ -7,7 +7,7 @@ import { Committee, indexesIn, MAX_VALIDATORS } from "./committee.js";
 import { edVerify, hash } from "./crypto.js";
 import { ensure } from "./errors.js";
 import { Hash, Proposal, type ApprovedProposal, type Entry, type Parameter } from "./formats.js";
-import { checkCurrency, checkMoney, moneyAfter, type Money } from "./money.js";
+import { checkCurrency, checkGuardianAllowed, checkMoney, moneyAfter, type Money } from "./money.js";
 import { checkParametersExist, isKnown, nameOf, neededFor } from "./protocol.js";
 import { allowsSlot, windowFor } from "./spans.js";
 
@@ -96,6 +96,7 @@ function parametersAfter({ genesis }: Chain, settings: Parameter[], present: Epo
     ensure(present.protocol >= 3, "FixedSlot", "the slot's time can be set from protocol 3 on");
     ensure(allowsSlot(genesis, slot_ms), "SlotTime", `this chain cannot have slots of ${slot_ms} ms`);
   }
+  checkGuardianAllowed(present.protocol, settings, "Money");
   checkParametersExist(settings, protocol, "UnknownParameter");
   const needed = neededFor(settings, present.protocol, protocol);
   ensure(isKnown(needed), "NewProtocol", `the proposal needs protocol version ${needed}; upgrade this client`);

@@ -24,6 +24,7 @@ export const readVectors = async () => ({
   ...(await readJson(join(PROJECT, "docs/vectors.json"))),
   history: await readJson(join(PROJECT, "docs/history-vectors.json")),
   requests: await readJson(join(PROJECT, "docs/request-vectors.json")),
+  guardian: await readJson(join(PROJECT, "docs/guardian-vectors.json")),
 });
 
 export async function serve(test: TestContext, listener: RequestListener): Promise<string> {
@@ -58,8 +59,11 @@ export async function openPage(context: TestContext): Promise<Page> {
   return page;
 }
 
-export async function startDevnet(test: TestContext): Promise<{ network: Network; signal: Signal; receipt: any }> {
-  const devnet = spawn(join(PROJECT, "tools/scratch_devnet.py"), { stdio: ["pipe", "pipe", "inherit"] });
+export async function startDevnet(
+  test: TestContext,
+  options: string[] = [],
+): Promise<{ network: Network; signal: Signal; receipt: any }> {
+  const devnet = spawn(join(PROJECT, "tools/scratch_devnet.py"), options, { stdio: ["pipe", "pipe", "inherit"] });
   const ended = once(devnet, "exit");
   test.after(async () => {
     devnet.stdin.end();

@@ -32,6 +32,9 @@ pub struct MoneyStatus {
     pub max_accounts: Option<u32>,
     /// What a unit is.
     pub currency: Option<Currency>,
+    /// The account that can freeze and thaw others. It is left out if there is none.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub guardian: Option<Address>,
 }
 
 impl MoneyStatus {
@@ -48,6 +51,7 @@ impl MoneyStatus {
             least_balance: Amount(money.least_balance),
             max_accounts: money.max_accounts,
             currency: money.currency,
+            guardian: money.guardian,
         }
     }
 }

@@ -34,6 +34,16 @@ pub enum Code {
     FormerIssuer,
     /// The issuer is both the sender and the receiver.
     IssuerToItself,
+    /// The guardian has frozen the sender.
+    SenderFrozen,
+    /// The guardian has frozen the receiver.
+    ReceiverFrozen,
+    /// It is an order to freeze or thaw, and its sender is not the guardian.
+    NotGuardian,
+    /// It is a thaw, and the account has been frozen since it was signed.
+    FrozenSince,
+    /// It is a freeze, and 100,000 accounts are frozen already.
+    TooManyFrozen,
     /// The validator has too much to do.
     Busy,
     /// The validator has not yet caught up with the chain.
@@ -57,13 +67,18 @@ pub enum Code {
 
 impl Code {
     /// Those by which a node says that the ledger does not allow a transfer now. The first is the likeliest.
-    pub const DECLINES: [Self; 6] = [
+    pub const DECLINES: [Self; 11] = [
         Self::InsufficientFunds,
         Self::BelowLeastBalance,
         Self::TooManyAccounts,
         Self::AboveMaxSupply,
         Self::FormerIssuer,
         Self::IssuerToItself,
+        Self::SenderFrozen,
+        Self::ReceiverFrozen,
+        Self::NotGuardian,
+        Self::FrozenSince,
+        Self::TooManyFrozen,
     ];
 
     /// The HTTP status that goes with it.
@@ -98,6 +113,13 @@ impl Code {
             Self::AboveMaxSupply => (422, "above_max_supply", "The supply would pass its limit"),
             Self::FormerIssuer => (422, "former_issuer", "A former issuer can neither pay nor be paid"),
             Self::IssuerToItself => (422, "issuer_to_itself", "The issuer cannot pay itself"),
+            Self::SenderFrozen => (422, "sender_frozen", "The sender is frozen"),
+            Self::ReceiverFrozen => (422, "receiver_frozen", "The receiver is frozen"),
+            Self::NotGuardian => (422, "not_guardian", "Only the guardian can freeze and thaw"),
+            Self::FrozenSince => {
+                (422, "frozen_since", "The account has been frozen since this thaw was signed")
+            }
+            Self::TooManyFrozen => (422, "too_many_frozen", "Too many accounts are frozen"),
             Self::Busy => (429, "busy", "The validator is busy"),
             Self::CatchingUp => (503, "catching_up", "The validator is catching up"),
             Self::Banned => (503, "banned", "The validator is banned by its peers"),
@@ -142,6 +164,12 @@ impl Code {
             }
             Self::FormerIssuer => "use the present issuer, which /v1/status names",
             Self::IssuerToItself => "mint to another account",
+            Self::SenderFrozen | Self::ReceiverFrozen => {
+                "only the chain's guardian can thaw it; the transfer stays valid until it expires, and may be paid after a thaw"
+            }
+            Self::NotGuardian => "sign it with the key of the guardian, which /v1/status names",
+            Self::FrozenSince => "find out why, and sign a new thaw only if that freeze is to end too",
+            Self::TooManyFrozen => "thaw an account first; the order stays valid until it expires",
             Self::ExpiryNeeded => {
                 "ask again with the transfer's last height as `?expires=`, or submit the transfer itself"
             }

@@ -15,6 +15,9 @@ pub struct Account {
     pub balance: u64,
     /// The height of the final block after which that was so.
     pub height: u64,
+    /// Whether the guardian has frozen it. It is left out if not.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub frozen: bool,
 }
 
 /// The answer of `GET /v1/slots/{slot}`.

@@ -31,6 +31,7 @@ fn codes_keep_their_names_and_statuses() {
     let codes = "malformed 400, too_large 413, bad_signature 422, expired 422, too_early 422, zero_amount 422, \
         unsafe_receiver 422, insufficient_funds 422, below_least_balance 422, \
         too_many_accounts 422, above_max_supply 422, former_issuer 422, issuer_to_itself 422, \
+        sender_frozen 422, receiver_frozen 422, not_guardian 422, frozen_since 422, too_many_frozen 422, \
         busy 429, catching_up 503, not_found 404, method_not_allowed 405, unavailable 503";
     for (name, status) in codes.split(", ").filter_map(|pair| pair.split_once(' ')) {
         let problem = Problem::from(serde_json::from_value::<Code>(name.into()).unwrap());

@@ -9,7 +9,7 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use serde::{Deserialize, Serialize};
 use tidewater_ed25519::{Signed, verify};
 
-use crate::{AccountKey, Address, Currency, Domain, Hash, Height, PROTOCOL, Rules, Signature};
+use crate::{AccountKey, Address, Currency, Domain, Hash, Height, PROTOCOL, Payment, Rules, Signature};
 
 /// No chain may set a higher cap on its accounts.
 pub const MAX_ACCOUNT_CAP: u32 = 1 << 30;
@@ -50,6 +50,8 @@ pub enum Parameter {
     Extension(Extension),
     /// The time from one block to the next, in milliseconds. The replay window keeps its length in time. It needs protocol 3.
     SlotMs(u32),
+    /// The account that can freeze and thaw others. It needs protocol 3.
+    Guardian(Address),
 }
 
 impl Parameter {
@@ -108,6 +110,15 @@ fn require(holds: bool, rule: &str) -> Result<(), MoneyError> {
     holds.then_some(()).ok_or_else(|| MoneyError(rule.to_owned()))
 }
 
+/// `protocol` is that of the genesis, or of the epoch that the proposal ends.
+pub(crate) fn require_guardian_allowed(protocol: u16, settings: &[Parameter]) -> Result<(), MoneyError> {
+    let names_one = settings.iter().any(|it| matches!(it, Parameter::Guardian(_)));
+    require(
+        !names_one || crate::rules::allows_guardian(protocol),
+        "a guardian needs a chain that has protocol 3 already",
+    )
+}
+
 /// The rules of money in one epoch. Each field is the [`Parameter`] of that name, if it has been set.
 #[derive(Debug, Clone, Default, PartialEq, Eq)]
 #[expect(missing_docs, reason = "`Parameter` describes them")]
@@ -122,6 +133,7 @@ pub struct Money {
     pub least_balance: u64,
     pub max_accounts: Option<u32>,
     pub currency: Option<Currency>,
+    pub guardian: Option<Address>,
 }
 
 impl Money {
@@ -131,10 +143,21 @@ impl Money {
         if self.is_issuer(sender) { 0 } else { self.fee }
     }
 
+    /// The fee on `payment`. The guardian's orders are free too.
+    pub fn fee_on(&self, payment: &Payment) -> u64 {
+        if payment.amount == 0 { 0 } else { self.fee_from(&payment.sender) }
+    }
+
     /// Whether `address` mints what it pays, and burns what it is paid.
     #[inline]
     pub fn is_issuer(&self, address: &Address) -> bool {
         self.issuer.as_ref() == Some(address)
+    }
+
+    /// Whether `payment` is an order, and from the guardian. Those pass before all else, so that no flood holds up a freeze.
+    #[inline]
+    pub fn is_guardians(&self, payment: &Payment) -> bool {
+        payment.guardian_order().is_some() && self.guardian == Some(payment.sender)
     }
 
     /// The rules of a genesis with these fields.
@@ -143,6 +166,7 @@ impl Money {
             !crate::predates_epochs(protocol) || settings.is_empty(),
             "a fee, an issuer, a cap on accounts and a currency need protocol 2",
         )?;
+        require_guardian_allowed(protocol, settings)?;
         let mut subjects = HashSet::new();
         for setting in settings {
             let is_repeated = !subjects.insert(setting.subject());
@@ -192,6 +216,7 @@ impl Money {
                 | Parameter::Extension(_) => {}
                 Parameter::Fee(fee) => next.fee = fee,
                 Parameter::FeeAccount(address) => next.fee_account = Some(address),
+                Parameter::Guardian(address) => next.guardian = Some(address),
                 Parameter::MaxFee(most) => next.max_fee = Some(most),
                 Parameter::Issuer(issuer) => next.former_issuers.extend(next.issuer.replace(issuer.address)),
                 Parameter::MaxSupply(most) => next.max_supply = Some(most),
@@ -247,6 +272,13 @@ impl Money {
             self.issuer.is_none() || self.issuer != self.fee_account,
             "the issuer cannot be the fee_account",
         )?;
+        if let Some(guardian) = &self.guardian {
+            require(!guardian.has_small_order(), "anyone could sign for the address of the guardian")?;
+            require(
+                !self.is_issuer(guardian) && !self.former_issuers.contains(guardian),
+                "the guardian cannot be the issuer, or a former one",
+            )?;
+        }
         self.issuer.iter().chain(&self.fee_account).try_for_each(|address| {
             require(
                 !address.has_small_order(),

@@ -207,6 +207,7 @@ impl Proposal {
         let coming = self.committee_after(chain.id(), &epoch.committee)?;
         let settings = Vec::from_iter(self.settings());
         let rules = epoch.rules.after(&settings)?;
+        crate::money::require_guardian_allowed(epoch.rules.protocol, &settings)?;
         let money = match rules.is_known() {
             true => epoch.money.after(&chain.id(), &self.previous, &settings)?,
             false if chain.executes_blocks() => return Err(ProposalError::NewProtocol(rules.protocol)),

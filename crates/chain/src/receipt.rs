@@ -204,12 +204,7 @@ impl Receipt {
 
     /// What the sender of a checked receipt paid besides the amount. `None` if `chain` does not know its epoch.
     pub fn fee(&self, chain: &Chain) -> Option<u64> {
-        Some(
-            chain
-                .epoch(crate::epoch_of(self.block.header.slot))?
-                .money
-                .fee_from(&self.transfer.payment.sender),
-        )
+        Some(chain.epoch(crate::epoch_of(self.block.header.slot))?.money.fee_on(&self.transfer.payment))
     }
 }
 
@@ -229,7 +224,7 @@ impl Chain {
     /// Refuses a transfer that only a later epoch could hold. Otherwise the keys of a retired committee could put a payment of
     /// today into a block of their own time.
     pub fn check_could_hold(&self, header: &Header, transfer: &Transfer) -> Result<(), ProofError> {
-        let lowest = self.first_height_for(transfer.payment.expires);
+        let lowest = self.first_height_for(transfer.payment.last_height());
         let is_inside = self.epoch_after(header.slot).is_none_or(|next| lowest < next.first_height);
         is_inside.then_some(()).ok_or(ProofError::WrongEpoch)
     }

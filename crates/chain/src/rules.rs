@@ -136,6 +136,11 @@ pub fn chooses_slot_time(protocol: u16) -> bool {
     protocol >= 3
 }
 
+/// Whether a genesis of this version, or the proposal that ends an epoch of it, may name a guardian.
+pub(crate) fn allows_guardian(protocol: u16) -> bool {
+    protocol >= 3
+}
+
 /// What the versions differ in.
 impl Rules {
     /// Whether the proposal that ends this epoch may set the slot's time.
@@ -161,6 +166,11 @@ impl Rules {
 
     /// Whether a block may hold runs of [halves](crate::halves).
     pub fn allows_halves(&self) -> bool {
+        self.protocol >= 3
+    }
+
+    /// Whether a block may hold a payment with a [nonce](crate::Payment::nonce). To earlier rules it expires too far ahead.
+    pub fn allows_nonces(&self) -> bool {
         self.protocol >= 3
     }
 

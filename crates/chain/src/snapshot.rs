@@ -66,7 +66,7 @@ impl SnapshotCertificate {
     }
 }
 
-/// One leaf of a snapshot. Each fits a datagram. They come in the order of these variants.
+/// One leaf of a snapshot. Each fits a datagram. They come in the order of these variants, but that `Epoch` is last.
 #[derive(Debug, Clone, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub enum Page {
     /// The next accounts, by address.
@@ -79,6 +79,8 @@ pub enum Page {
     Spent(Height, Vec<Spent>),
     /// The hash of the latest epoch change that a block up to the snapshot's has announced, if any has.
     Epoch(Hash),
+    /// The next of the frozen accounts, by address, each with the height of its latest freeze.
+    Frozen(Vec<(Address, Height)>),
 }
 
 impl Page {

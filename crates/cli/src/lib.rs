@@ -16,6 +16,7 @@ mod failure;
 mod files;
 mod follow;
 mod genesis;
+mod guardian;
 mod keys;
 mod members;
 mod money;
@@ -93,6 +94,12 @@ enum Command {
     Sign(sign::Sign),
     Attach(sign::Attach),
     Submit(transfer::Submit),
+    /// As the guardian, stop an account from paying and from being paid, and save the receipt
+    #[command(after_help = "Example:\n  tidewater freeze $(tidewater address stolen.key) --key guardian.key")]
+    Freeze(guardian::Order),
+    /// As the guardian, let a frozen account pay and be paid again. It undoes no freeze that comes after it was signed
+    #[command(after_help = "Example:\n  tidewater thaw $(tidewater address alice.key) --key guardian.key")]
+    Thaw(guardian::Order),
     Balance(query::Balance),
     Statement(statement::ListTransfers),
     Watch(watch::Watch),
@@ -145,8 +152,11 @@ pub fn run() -> ExitCode {
 
 impl Command {
     fn handles_signals(&self) -> bool {
-        use Command::{Devnet, Follow, Pay, Run, Submit, Transfer};
-        matches!(self, Devnet(_) | Follow(_) | Pay(_) | Run(_) | Submit(_) | Transfer(_))
+        use Command::{Devnet, Follow, Freeze, Pay, Run, Submit, Thaw, Transfer};
+        matches!(
+            self,
+            Devnet(_) | Follow(_) | Freeze(_) | Pay(_) | Run(_) | Submit(_) | Thaw(_) | Transfer(_)
+        )
     }
 
     fn run(self, out: Output) -> Result<ExitCode> {
@@ -164,6 +174,8 @@ impl Command {
             Self::Sign(command) => command.run(),
             Self::Attach(command) => command.run(),
             Self::Submit(command) => block_on(command.run(out)).map_err(Failure::unfinished),
+            Self::Freeze(command) => block_on(command.run(out, false)),
+            Self::Thaw(command) => block_on(command.run(out, true)),
             Self::Balance(command) => block_on(command.run(out)),
             Self::Statement(command) => block_on(command.run(out)),
             Self::Watch(command) => block_on(command.run(out)),

@@ -32,6 +32,9 @@ pub(crate) struct Rules {
     /// How many of an amount's digits are decimals, such as 2 if the smallest unit is a cent
     #[arg(long, value_name = "N", requires = "currency", help_heading = "Money")]
     decimals: Option<u8>,
+    /// The account that can freeze and thaw any other. It needs protocol 3
+    #[arg(long, value_name = "ADDRESS", value_parser = parse_receiver, help_heading = "Money")]
+    guardian: Option<Address>,
 }
 
 /// So many accounts take about 5 GB of a validator's memory.
@@ -61,6 +64,7 @@ impl Rules {
             self.max_supply.map(Parameter::MaxSupply),
             self.max_accounts.or(cap).map(Parameter::MaxAccounts),
             self.currency()?.map(Parameter::Currency),
+            self.guardian.map(Parameter::Guardian),
         ];
         Ok(settings.into_iter().flatten().collect())
     }
@@ -137,6 +141,7 @@ pub(crate) fn describe_money(money: &MoneyStatus) -> Vec<String> {
             .zip(money.max_supply)
             .map(|(issuer, most)| format!("  issuer     {issuer}, up to {}", show(most))),
     );
+    lines.extend(money.guardian.map(|guardian| format!("  guardian   {guardian}")));
     lines
 }
 

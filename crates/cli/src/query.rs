@@ -66,8 +66,13 @@ impl Balance {
             Some(height) => client.balance_since(&self.address, height).await?,
             None => client.balance(&self.address).await.context(NOT_CURRENT)?,
         };
+        let frozen = if account.frozen { ", frozen" } else { "" };
         out.show(
-            &format!("{} at height {}", shown(account.balance, client.chain().currency()), account.height),
+            &format!(
+                "{} at height {}{frozen}",
+                shown(account.balance, client.chain().currency()),
+                account.height
+            ),
             &json!(account),
         )
     }

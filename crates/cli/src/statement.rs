@@ -182,7 +182,7 @@ impl ListTransfers {
     }
 
     fn fee(&self, money: &Money, payment: &Payment) -> u64 {
-        if payment.sender == self.account.address { money.fee_from(&self.account.address) } else { 0 }
+        if payment.sender == self.account.address { money.fee_on(payment) } else { 0 }
     }
 
     /// What the account receives, less what it sends.

@@ -46,14 +46,11 @@ impl Client {
                 self.renew_status(validator, &status, barrier).await?;
                 current.lock().push(validator);
             }
-            Ok(self.balance_from(validator, address, 0).await?.balance)
+            self.balance_from(validator, address, 0).await.map(|it| (it.balance, it.frozen))
         };
-        let answer = self.roster.median(&self.timing, question).await;
-        Ok(Account {
-            address: *address,
-            balance: answer.map_err(Error::Unanswered)?,
-            height: self.floor.get(),
-        })
+        let (balance, frozen) =
+            self.roster.median(&self.timing, question).await.map_err(Error::Unanswered)?;
+        Ok(Account { address: *address, balance, height: self.floor.get(), frozen })
     }
 
     /// Like [`Self::height`], but as up to date as [`Self::balance`]. It fails where that would give a cut-off node's old height.

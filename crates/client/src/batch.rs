@@ -183,7 +183,8 @@ impl Client {
     /// Settles every open transfer from the blocks, once the chain has passed its last height.
     async fn audit_open(&self, progress: &Mutex<Progress>) {
         loop {
-            let open = Vec::from_iter(progress.lock().open.iter().map(|(id, it)| (it.payment.expires, *id)));
+            let open =
+                Vec::from_iter(progress.lock().open.iter().map(|(id, it)| (it.payment.last_height(), *id)));
             let Some(&(expires, id)) = open.iter().min() else { return };
             // This also waits for that height, by when most are usually settled.
             let may_be_near = |it: &Endpoint| self.until_near(self.roster.place_of(it), expires, progress);
@@ -191,7 +192,7 @@ impl Client {
             progress.lock().settle(id, found.ok_or(Error::Expired(expires)));
             let floor = self.floor.get();
             let due = Vec::from_iter(
-                progress.lock().open.values().map(|it| it.payment.expires).filter(|it| *it <= floor),
+                progress.lock().open.values().map(|it| it.payment.last_height()).filter(|it| *it <= floor),
             );
             if due.len() > MOST_AUDITS {
                 self.scan(progress, due.into_iter().collect()).await;
@@ -240,7 +241,7 @@ impl Client {
                 continue;
             }
             let Progress { open, settled, .. } = &mut *progress.lock();
-            let expired = open.extract_if(|_, transfer| transfer.payment.expires == expires);
+            let expired = open.extract_if(|_, transfer| transfer.payment.last_height() == expires);
             settled.extend(expired.map(|(id, _)| (id, Err(Error::Expired(expires)))));
         }
     }

@@ -3,7 +3,7 @@
 use std::collections::{BTreeMap, HashSet};
 
 use tidewater_api::{Code, Problem};
-use tidewater_chain::{Domain, Height, Payment, Receipt, Transfer, TransferId};
+use tidewater_chain::{Domain, Height, NONCES, Payment, Receipt, Transfer, TransferId};
 
 use crate::{Client, Error};
 
@@ -33,6 +33,16 @@ impl Client {
             title: "Too many equal payments at once".into(),
             ..Problem::new(Code::Other, "give each its own reference, or wait for more blocks")
         }))
+    }
+
+    /// Makes a [distinct](Self::distinct) `payment` differ from other clients' too, for a signer whose signatures cannot. Under
+    /// protocols 1 and 2 it stays as it is.
+    pub fn with_nonce(&self, payment: Payment) -> Result<Payment, Error> {
+        if !self.chain().rules_at(self.floor.get() + 1).allows_nonces() {
+            return Ok(payment);
+        }
+        let too_high = || Error::Invalid(Problem::new(Code::Other, "no nonce fits beside a height of 2^36"));
+        payment.with_nonce(rand::random_range(0..NONCES)).ok_or_else(too_high)
     }
 }
 

@@ -26,7 +26,7 @@ impl Client {
     pub async fn audit(&self, transfer: &Transfer) -> Result<Receipt, Error> {
         // Another chain's transfer is in none of our blocks, and may well have been paid.
         self.check(transfer)?;
-        let last = match transfer.payment.expires {
+        let last = match transfer.payment.last_height() {
             0 => Some(Header::GENESIS),
             expires => self.proof(expires).await?.map(|proof| proof.header),
         };

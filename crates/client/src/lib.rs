@@ -58,6 +58,7 @@ mod error;
 mod expiry;
 mod failover;
 mod grace;
+mod guardian;
 mod heights;
 mod limits;
 mod location;

@@ -48,8 +48,8 @@ pub fn attach(chain: &Chain, payment: Payment, signature: Signature) -> Result<T
 impl Client {
     /// Like [`Self::sign`], with a signer that may answer later. The time that it takes comes off the transfer's life.
     ///
-    /// Its signatures bear no mark. So two clients that share a signer, and are not clones, must not share a reference: their
-    /// equal payments could be the same bytes, which are paid once.
+    /// Its signatures bear no mark, so the payment gets [a nonce](Self::with_nonce). Protocols 1 and 2 have none. There, two clients
+    /// that share a signer, and are not clones, must not share a reference: their equal payments could be paid once.
     pub async fn sign_with(
         &self,
         signer: &impl AccountSigner,
@@ -58,6 +58,15 @@ impl Client {
         reference: Reference,
     ) -> Result<Transfer, SignerError> {
         let payment = self.prepare(signer.address(), receiver, amount, reference).await?;
+        self.sign_elsewhere(signer, self.with_nonce(payment)?).await
+    }
+
+    /// Has `signer` sign `payment` as it is, and checks the signature.
+    pub async fn sign_elsewhere(
+        &self,
+        signer: &impl AccountSigner,
+        payment: Payment,
+    ) -> Result<Transfer, SignerError> {
         let signature = signer.sign(&message_to_sign(&self.chain().id(), &payment)).await;
         attach(self.chain(), payment, signature.map_err(|error| SignerError::Signer(error.into()))?)
     }

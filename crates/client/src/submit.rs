@@ -46,7 +46,8 @@ impl Client {
         key.marked(&Hash(rand::random())).sign(&self.chain().id(), payment)
     }
 
-    /// The payment that [`Self::sign`] would sign. It is [distinct](Self::distinct).
+    /// The payment that [`Self::sign`] would sign. It is [distinct](Self::distinct). For a key that is elsewhere, give it
+    /// [a nonce](Self::with_nonce).
     pub async fn prepare(
         &self,
         sender: Address,
@@ -115,7 +116,7 @@ impl Client {
 
     pub(crate) fn check_each(&self, transfers: &[Transfer]) -> Vec<Result<(), Error>> {
         let check = |(Transfer { payment, .. }, is_signed): (&Transfer, bool)| match payment.amount {
-            0 => Err(Error::Invalid(Code::ZeroAmount.into())),
+            0 if payment.is_void() => Err(Error::Invalid(Code::ZeroAmount.into())),
             _ if !is_signed => Err(Error::Invalid(Code::BadSignature.into())),
             _ => Ok(payment.receiver.check_receiver()?),
         };
@@ -139,7 +140,7 @@ impl Client {
         on_decline: impl Fn(Code),
     ) -> Result<Receipt, Error> {
         self.check(transfer)?;
-        let (id, expires) = (transfer.id(&self.chain().id()), transfer.payment.expires);
+        let (id, expires) = (transfer.id(&self.chain().id()), transfer.payment.last_height());
         let (heard, taken) = (Heard::default(), AtomicBool::new(false));
         let offer = async |validator: &Endpoint, least| {
             let answer = self.hedge(|| self.send(validator, transfer, least)).await;

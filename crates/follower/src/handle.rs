@@ -191,6 +191,7 @@ impl Backend for Handle {
             address,
             balance: replica.ledger().balance(&address),
             height: replica.ledger().tip().height,
+            frozen: replica.ledger().is_frozen(&address),
         }))
     }
 

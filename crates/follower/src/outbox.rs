@@ -8,7 +8,7 @@ use std::mem;
 use std::time::Duration;
 
 use foldhash::HashMap;
-use tidewater_chain::{Address, Batch, Block, Height, Transfer, TransferId};
+use tidewater_chain::{Address, Batch, Block, Height, Payment, Transfer, TransferId};
 use tidewater_ledger::{Ledger, Promised};
 use tidewater_server::Admission;
 
@@ -17,6 +17,7 @@ pub type SourceId = usize;
 
 /// More than a second of full blocks.
 pub(crate) const MAX_PENDING: usize = 65_536;
+const ROOM_FOR_ORDERS: usize = 16;
 /// An honest validator has a transfer final within three blocks.
 const PATIENCE_BLOCKS: Height = 4;
 /// The wait doubles each time that all sources have had a transfer, up to so many times.
@@ -86,7 +87,7 @@ impl Links {
         if self.likeliest_from(source, height) == Some(source) {
             (pending.likeliest, pending.is_turned_away) = (source, false);
         }
-        let life = pending.transfer.payment.expires.saturating_sub(height);
+        let life = pending.transfer.payment.last_height().saturating_sub(height);
         pending.due = height
             + match life < 2 * PATIENCE_BLOCKS {
                 true => life.max(PATIENCE_BLOCKS) / 2,
@@ -134,6 +135,11 @@ impl Outbox {
         self.pending.contains_key(id)
     }
 
+    /// A flood leaves a little room for the guardian's orders.
+    fn has_room_for(&self, payment: &Payment) -> bool {
+        self.len() < MAX_PENDING + if payment.amount == 0 { ROOM_FOR_ORDERS } else { 0 }
+    }
+
     /// Judges as a validator would, so that the sources are sent nothing worthless in our name.
     pub(crate) fn admit(&mut self, ledger: &Ledger, batch: &Batch) -> Vec<Admission> {
         let height = ledger.tip().height;
@@ -145,7 +151,7 @@ impl Outbox {
                 Admission::Pending
             } else if let Err(rejection) = ledger.check_funds(payment, self.promised_by(&payment.sender)) {
                 rejection.into()
-            } else if self.len() >= MAX_PENDING || self.links.up_from(0).is_none() {
+            } else if !self.has_room_for(payment) || self.links.up_from(0).is_none() {
                 BUSY
             } else {
                 let mut pending = Pending {
@@ -192,7 +198,7 @@ impl Outbox {
     /// Sends as many of those that were turned away as blocks have room for, those that expire soonest first.
     fn hasten_retries(&mut self, height: Height) {
         let mut waiting = Vec::from_iter(self.pending.values_mut().filter(|it| it.is_turned_away));
-        waiting.sort_by_key(|it| it.transfer.payment.expires);
+        waiting.sort_by_key(|it| it.transfer.payment.last_height());
         waiting.into_iter().take(mem::take(&mut self.retries)).for_each(|it| self.links.retry(it, height));
     }
 
@@ -224,7 +230,7 @@ impl Outbox {
         let (mut expired, mut unpayable) = (Vec::new(), Vec::new());
         for (id, pending) in &mut self.pending {
             let payment = pending.transfer.payment;
-            if payment.expires <= height {
+            if payment.last_height() <= height {
                 expired.push(*id);
                 if Some(pending.first) == in_use {
                     self.preferred = (pending.first + 1) % self.links.0.len();

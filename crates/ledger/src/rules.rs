@@ -32,7 +32,22 @@ pub enum Rejection {
     /// It would mint and burn at once.
     #[error("the issuer cannot pay itself")]
     IssuerToItself,
-    /// It moves nothing.
+    /// The guardian has frozen its sender.
+    #[error("the sender is frozen")]
+    SenderFrozen,
+    /// The guardian has frozen its receiver.
+    #[error("the receiver is frozen")]
+    ReceiverFrozen,
+    /// It spells an order, and its sender is not the guardian.
+    #[error("only the guardian can freeze and thaw")]
+    NotGuardian,
+    /// It is a thaw from before the account's latest freeze.
+    #[error("the account has been frozen since this thaw was signed")]
+    FrozenSince,
+    /// It would freeze more than [`tidewater_chain::MAX_FROZEN`] accounts.
+    #[error("too many accounts are frozen")]
+    TooManyFrozen,
+    /// It moves nothing, and spells no order.
     #[error("the amount is zero")]
     ZeroAmount,
     /// The receiver [has small order](Address::has_small_order).

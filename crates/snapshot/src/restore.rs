@@ -20,6 +20,7 @@ pub fn restore(
     // Until the root is checked a number may be any at all, and would take memory for all below it.
     let plausible = chain.genesis().accounts.count.max(u64::from(manifest.pages) * ACCOUNTS_PER_PAGE as u64);
     let (mut leaves, mut set_aside, mut epochs) = (Vec::new(), Vec::new(), Vec::new());
+    let mut frozen = Vec::new();
     for bytes in pages {
         leaves.push(merkle::leaf(&bytes));
         match borsh::from_slice(&bytes).map_err(|_| OpeningError::Mismatch)? {
@@ -28,6 +29,7 @@ pub fn restore(
                 whole.add(&accounts)?;
             }
             Page::Epoch(hash) => epochs.push(hash),
+            Page::Frozen(accounts) => frozen.extend(accounts),
             Page::Numbers(count) => whole.numbers = count,
             Page::Flips(height, numbers) => whole.flips.entry(height).or_default().extend(numbers),
             Page::Spent(height, transfers) => spent.entry(height).or_default().extend(transfers),
@@ -40,7 +42,7 @@ pub fn restore(
         return Err(OpeningError::UnknownEpoch);
     }
     whole.add(&set_aside)?;
-    let mut ledger = Ledger::from_whole(chain, manifest.header, whole, seed)?;
+    let mut ledger = Ledger::from_whole(chain, manifest.header, whole, seed)?.with_freezes(frozen);
     for (height, transfers) in spent {
         ledger.remember(SpentBlock { height, transfers: transfers.into() });
     }

@@ -417,3 +417,17 @@ fn from_a_reconfiguration_block_on_a_snapshot_opens_only_for_one_who_knows_its_c
         );
     }
 }
+
+#[test]
+fn frozen_accounts_come_back_from_the_pages_and_add_none_while_there_are_none() {
+    let frozen = Vec::from_iter((0..70).map(|it| (Address([it; 32]), Height::from(it))));
+    let (plain, ledger) = (World::new(1).ledger, World::new(1).ledger.with_freezes(frozen.clone()));
+    let image = Image::new(ledger.snapshot());
+    assert_eq!(image.manifest().pages, Image::new(plain.snapshot()).manifest().pages + 3);
+    let pages = Vec::from_iter(image.pages(0).map(|it| it.encode()));
+    assert!(pages.iter().all(|it| it.len() + 32 <= MAX_MESSAGE_BYTES));
+    assert_eq!(
+        restore(&TEST.chain, &image.manifest(), pages, 2).unwrap().snapshot().freezes().list(),
+        frozen
+    );
+}

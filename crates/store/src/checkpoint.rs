@@ -29,8 +29,30 @@ pub(crate) struct Checkpoint {
     pub(crate) spent: Vec<SpentBlock>,
     pub(crate) opened: Vec<Address>,
     pub(crate) balances: Vec<u64>,
-    #[borsh(deserialize_with = "History::read_if_there")]
+    #[borsh(deserialize_with = "Tail::read")]
+    pub(crate) tail: Tail,
+}
+
+/// What later releases have added at a checkpoint's end.
+#[derive(BorshSerialize, BorshDeserialize)]
+pub(crate) struct Tail {
     pub(crate) history: History,
+    pub(crate) frozen: Vec<(Address, Height)>,
+}
+
+impl Tail {
+    /// The checkpoints of releases up to 0.2.0 end before it.
+    fn read(reader: &mut impl Read) -> io::Result<Self> {
+        let mut rest = Vec::new();
+        match reader.read_to_end(&mut rest)? {
+            0 => Ok(Self {
+                history: History { unchecked: Height::MAX, ..History::default() },
+                frozen: Vec::new(),
+            }),
+            // One that ends before the lasting fence has none, and one that ends before the frozen accounts has none of those.
+            _ => Self::deserialize_reader(&mut rest.chain(&[0; 5][..])),
+        }
+    }
 }
 
 /// What the blocks up to some height have shown of epochs.
@@ -54,16 +76,6 @@ impl History {
     pub(crate) fn on_changes_known(&mut self, height: Height) {
         if self.unchecked <= height {
             self.unchecked = 0;
-        }
-    }
-
-    /// The checkpoints of releases up to 0.2.0 end before it.
-    fn read_if_there(reader: &mut impl Read) -> io::Result<Self> {
-        let mut rest = Vec::new();
-        match reader.read_to_end(&mut rest)? {
-            0 => Ok(Self { unchecked: Height::MAX, ..Self::default() }),
-            // One that ends before the last field has no such fence.
-            _ => Self::deserialize_reader(&mut rest.chain(&[0][..])),
         }
     }
 }
@@ -164,6 +176,10 @@ impl Checkpoints {
             put(Vec::from_iter(balances.by_ref().take(1 << 12)).as_flattened())?;
         }
         put(&encode(history))?;
+        let frozen = snapshot.freezes().list();
+        if !frozen.is_empty() {
+            put(&encode(&frozen))?;
+        }
         file.append(&hasher.digest().to_le_bytes())?;
         file.finish(&self.path(tip.height))?;
         self.prune(tip.height, replay_window)

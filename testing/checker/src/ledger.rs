@@ -12,12 +12,15 @@ use sha2::{Digest, Sha256};
 
 use crate::format::{Address, Epochs, Parameters, Transfer};
 
+#[derive(Clone, Default)]
 pub(crate) struct Ledger {
     /// Of the accounts that hold money.
     balances: HashMap<Address, u64>,
     pub supply: u64,
     /// What the transfers of the present block have paid so far.
     fees: u64,
+    /// The height of each frozen account's latest freeze.
+    frozen: HashMap<Address, u64>,
 }
 
 impl Ledger {
@@ -44,7 +47,7 @@ impl Ledger {
             "an opening balance is below the least"
         );
         ensure!(!balances.keys().any(is_free_for_all), "an opening account has small order");
-        Ok(Ledger { balances, supply: expected.supply.0, fees: 0 })
+        Ok(Ledger { balances, supply: expected.supply.0, ..Ledger::default() })
     }
 
     pub(crate) fn balance(&self, address: &Address) -> u64 {
@@ -59,6 +62,44 @@ impl Ledger {
         expiries: &RangeInclusive<u64>,
         rules: &Parameters,
     ) -> Result<(), &'static str> {
+        match transfer.expires() {
+            expires if expires < *expiries.start() => Err("had expired"),
+            expires if expires > *expiries.end() => Err("was not yet valid"),
+            _ if transfer.has_nonce() && rules.protocol < 3 => Err("has a nonce before protocol 3"),
+            _ if is_free_for_all(&transfer.receiver()) => Err("pays an address of small order"),
+            _ if transfer.amount() == 0 => self.obey(transfer, *expiries.start(), rules),
+            _ => self.pay(transfer, rules),
+        }
+    }
+
+    fn is_frozen(&self, address: &Address) -> bool {
+        self.frozen.contains_key(address)
+    }
+
+    /// Applies a transfer of nothing, in the block at `height`.
+    fn obey(&mut self, transfer: &Transfer, height: u64, rules: &Parameters) -> Result<(), &'static str> {
+        let (account, reference) = (transfer.receiver(), transfer.reference());
+        let as_of = u64::from_le_bytes(*reference.last_chunk().expect("it has 16 bytes"));
+        let is_new = !self.is_frozen(&account) && rules.issuer != Some(account);
+        match [&b"freeze"[..], b"thaw"].map(|word| reference.starts_with(word)) {
+            [false, false] => return Err("moves nothing"),
+            _ if rules.guardian != Some(transfer.sender()) => {
+                return Err("is an order, and not the guardian's");
+            }
+            [true, _] if is_new && self.frozen.len() >= 100_000 => {
+                return Err("freezes one account too many");
+            }
+            [true, _] => self.frozen.insert(account, height),
+            _ if as_of >= height => return Err("thaws as of a height to come"),
+            _ if self.frozen.get(&account).is_some_and(|&at| at > as_of) => {
+                return Err("undoes a later freeze");
+            }
+            _ => self.frozen.remove(&account),
+        };
+        Ok(())
+    }
+
+    fn pay(&mut self, transfer: &Transfer, rules: &Parameters) -> Result<(), &'static str> {
         let (amount, accounts) = (transfer.amount(), self.balances.len());
         let parties @ [sender, receiver] = [transfer.sender(), transfer.receiver()];
         let was_empty = self.balance(&receiver) == 0;
@@ -91,11 +132,8 @@ impl Ledger {
             && was_empty
             && self.balance(&receiver) > 0
             && rules.max_accounts.is_some_and(|most| self.balances.len() > most as usize);
-        match transfer.expires() {
-            expires if expires < *expiries.start() => Err("had expired"),
-            expires if expires > *expiries.end() => Err("was not yet valid"),
-            _ if amount == 0 => Err("moves nothing"),
-            _ if is_free_for_all(&transfer.receiver()) => Err("pays an address of small order"),
+        match () {
+            _ if parties.iter().any(|party| self.is_frozen(party)) => Err("names a frozen account"),
             _ if parties.iter().any(|party| rules.former_issuers.contains(party)) => {
                 Err("names a former issuer")
             }
@@ -158,7 +196,8 @@ fn the_issuer_mints_and_burns_within_the_limits() {
     };
     // The supply after these transfers. Account 2 opens with all of it.
     let supply = |transfers: &[(u8, u8, u64)]| {
-        let mut ledger = Ledger { balances: HashMap::from_iter([([2; 32], 50)]), supply: 50, fees: 0 };
+        let mut ledger =
+            Ledger { balances: HashMap::from_iter([([2; 32], 50)]), supply: 50, ..Ledger::default() };
         for &(sender, receiver, amount) in transfers {
             let bytes = [&[sender; 32][..], &[receiver; 32], &amount.to_le_bytes(), &[0; 88]].concat();
             ledger.apply(&Transfer(bytes.try_into().unwrap()), &(0..=3), &rules)?;
@@ -180,9 +219,42 @@ fn from_protocol_3_the_fee_account_cannot_pass_on_its_place_beyond_the_cap() {
         let rules = Parameters { protocol, fee_account, max_accounts, ..Parameters::default() };
         let balances = HashMap::from_iter([([2; 32], 50), ([3; 32], 1)]);
         let bytes = [&[3; 32][..], &[receiver; 32], &1u64.to_le_bytes(), &[0; 88]].concat();
-        let mut ledger = Ledger { balances, supply: 51, fees: 0 };
+        let mut ledger = Ledger { balances, supply: 51, ..Ledger::default() };
         ledger.apply(&Transfer(bytes.try_into().unwrap()), &(0..=3), &rules)
     };
     assert_eq!(sweep(3, 1, 4), Err("sweeps the fee account past the cap"));
     assert_eq!([sweep(2, 1, 4), sweep(3, 2, 4), sweep(3, 1, 2)], [Ok(()); 3]);
+}
+
+#[test]
+fn orders_and_nonces_have_the_outcomes_of_the_vectors() {
+    #[derive(serde::Deserialize)]
+    struct Step {
+        height: u64,
+        transfer: Transfer,
+        refusal: Option<String>,
+    }
+    let vectors: serde_json::Value =
+        serde_json::from_str(include_str!("../../../docs/guardian-vectors.json")).unwrap();
+    let steps: Vec<Step> = serde_json::from_value(vectors["steps"].clone()).unwrap();
+    let key = |name: &str| const_hex::decode_to_array(vectors[name].as_str().unwrap()).unwrap();
+    let (guardian, issuer) = (Some(key("guardian_key")), Some(key("issuer_key")));
+    let rules =
+        Parameters { protocol: 3, guardian, issuer, max_supply: Some(u64::MAX), ..Parameters::default() };
+    let mut ledger = Ledger::default();
+    for (place, Step { height, transfer, refusal }) in steps.iter().enumerate() {
+        let (mut trial, expiries) = (ledger.clone(), *height..=height + 255);
+        assert!(transfer.is_signed(&key("chain_id")), "step {place}");
+        let outcome = trial.apply(transfer, &expiries, &rules);
+        assert_eq!(outcome.is_err(), refusal.is_some(), "step {place}: {outcome:?}");
+        if transfer.has_nonce() {
+            assert!(
+                ledger
+                    .clone()
+                    .apply(transfer, &expiries, &Parameters { protocol: 2, ..rules.clone() })
+                    .is_err()
+            );
+        }
+        ledger = if outcome.is_ok() { trial } else { ledger };
+    }
 }

@@ -45,7 +45,7 @@ impl Hoard {
             },
             Lie::InvalidTransfer => {
                 let valid = height + 1..height + plot.chain().replay_window() * 2;
-                let untimely = self.seen.iter().find(|seen| !valid.contains(&seen.payment.expires));
+                let untimely = self.seen.iter().find(|seen| !valid.contains(&seen.payment.last_height()));
                 vec![untimely.copied().unwrap_or_else(|| penniless(plot, 0, height))]
             }
             _ => vec![penniless(plot, 1, height)],

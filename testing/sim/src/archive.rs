@@ -263,7 +263,7 @@ impl World<'_> {
             (1, _) => Question::Slot(rng.random_range(header.parent.slot + 1..=header.slot)),
             (2, _) => Question::Transfer { id: block.id().hash, expires: header.height, before },
             (3 | 4, Some(it)) => {
-                Question::Transfer { id: it.id(&chain.id()), expires: it.payment.expires, before }
+                Question::Transfer { id: it.id(&chain.id()), expires: it.payment.last_height(), before }
             }
             _ => Question::Block(header.height),
         };

@@ -3,17 +3,23 @@
 use rand::Rng;
 use rand::seq::IndexedRandom;
 use tidewater_chain::testing::BALANCE;
-use tidewater_chain::{Address, Height, Payment, Reference, Transfer};
+use tidewater_chain::{Address, GuardianOrder, Height, NONCES, Payment, Reference, Transfer};
 
 use super::cluster::{ACCOUNTS, Cluster, NEWCOMERS, RICH_ACCOUNTS, SPENDTHRIFT};
+use super::money::GUARDIANS;
 use super::pick;
+use super::plan::Plan;
 
-#[derive(Default)]
 pub(super) struct Clients {
     sent: Vec<Transfer>,
+    has_guardian: bool,
 }
 
 impl Clients {
+    pub(super) fn new(plan: &Plan) -> Self {
+        Self { sent: Vec::new(), has_guardian: plan.money.has_guardian }
+    }
+
     /// The next transfer, from a client that has seen the chain at `height`, and each final `balance` there.
     pub(super) fn next(
         &mut self,
@@ -25,7 +31,7 @@ impl Clients {
         if let Some(&again) = self.sent.choose(rng).filter(|_| rng.random_ratio(1, 5)) {
             return again;
         }
-        let (sender, receiver) = (account(rng), account(rng));
+        let (mut sender, receiver) = (account(rng), account(rng));
         let mut payment = Payment {
             sender: cluster.address(sender),
             receiver: cluster.address(receiver),
@@ -49,6 +55,17 @@ impl Clients {
             6 => payment.amount = 0,
             7 => payment.amount = u64::MAX,
             _ => {}
+        }
+        if self.has_guardian && receiver >= RICH_ACCOUNTS && rng.random_ratio(1, 3) {
+            let as_of = (height + 1).saturating_sub(pick(rng, &[0, 1, 1, 1, 2, 8]));
+            let order =
+                if rng.random_ratio(1, 3) { GuardianOrder::Freeze } else { GuardianOrder::Thaw { as_of } };
+            sender = pick(rng, &[GUARDIANS[0], GUARDIANS[0], GUARDIANS[1], sender]);
+            (payment.sender, payment.amount) = (cluster.address(sender), 0);
+            payment.reference = order.reference(rng.random());
+        }
+        if self.has_guardian && rng.random_ratio(1, 4) {
+            payment = payment.with_nonce(rng.random_range(0..NONCES)).unwrap_or(payment);
         }
         let transfer = cluster.sign(sender, payment);
         self.sent.push(transfer);

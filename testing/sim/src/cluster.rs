@@ -46,7 +46,7 @@ impl Cluster {
             .zip(plan.succession.as_ref().map_or(&plan.stakes, |it| &it.founders));
         let genesis = Genesis {
             protocol: plan.protocol,
-            settings: plan.money.settings(None),
+            settings: plan.money.settings(plan.protocol, None),
             name: format!("sim-{}", plan.seed),
             parameters: Parameters {
                 relay_cap_percent: plan.relay_cap_percent,

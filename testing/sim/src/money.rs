@@ -9,6 +9,8 @@ use crate::pick;
 /// These accounts are not rich, so no transfer of theirs is owed. The second issuer has a balance, which is then frozen.
 const FEE_ACCOUNTS: [u64; 2] = [9, 6];
 const ISSUERS: [u64; 2] = [8, 7];
+/// They take turns, epoch by epoch.
+pub(super) const GUARDIANS: [usize; 2] = [5, 4];
 const MAX_FEE: u64 = 5;
 
 /// The default sets none.
@@ -18,6 +20,7 @@ pub(super) struct MoneyPlan {
     fees: Vec<u64>,
     max_supply: Option<u64>,
     max_accounts: u32,
+    pub(super) has_guardian: bool,
 }
 
 impl MoneyPlan {
@@ -26,11 +29,12 @@ impl MoneyPlan {
             fees: Vec::from_iter((0..4).map(|_| pick(rng, &[0, 1, 1, 2, MAX_FEE]))),
             max_supply: pick(rng, &[None, Some(6 * BALANCE + 60), Some(1 << 63)]),
             max_accounts: pick(rng, &[8, 9, 100]),
+            has_guardian: false,
         }
     }
 
-    /// What the proposal after the latest epoch of `chain` sets, or with no chain, the genesis.
-    pub(super) fn settings(&self, chain: Option<&Chain>) -> Vec<Parameter> {
+    /// What the proposal after the latest epoch of `chain` sets, or with no chain, a genesis of this `protocol`.
+    pub(super) fn settings(&self, protocol: u16, chain: Option<&Chain>) -> Vec<Parameter> {
         let epoch = chain.map_or(0, |it| it.latest_epoch().number as usize + 1);
         let Some(&fee) = self.fees.get(epoch) else { return Vec::new() };
         let mut settings =
@@ -44,6 +48,9 @@ impl MoneyPlan {
                 None => Issuer { address: key.address(), consent: None },
             };
             settings.extend([Parameter::Issuer(issuer), Parameter::MaxSupply(most)]);
+        }
+        if self.has_guardian && chain.map_or(protocol, |it| it.latest_epoch().rules.protocol) >= 3 {
+            settings.push(Parameter::Guardian(account_key(GUARDIANS[epoch % 2] as u64).address()));
         }
         settings
     }

@@ -68,7 +68,8 @@ impl World<'_> {
             };
             let test = TestChain { chain: chain.clone(), allocations: Vec::new() };
             let protocol = Parameter::Protocol(self.plan.upgrades_to.max(self.plan.protocol));
-            let settings = self.plan.money.settings(Some(chain)).into_iter().chain([protocol]);
+            let settings =
+                self.plan.money.settings(self.plan.protocol, Some(chain)).into_iter().chain([protocol]);
             let proposal = test.propose(steps.iter().map(change).chain(settings.map(Change::Set)).collect());
             test.approve(Proposal { expires: proposal.expires + u64::from(is_rival), ..proposal })
         });

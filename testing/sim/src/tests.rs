@@ -31,6 +31,16 @@ fn the_first_seeds_are_safe_and_live() {
     }
 }
 
+#[test]
+fn freezes_and_nonces_hold_through_forks_restarts_and_joins() {
+    let first = draw::GUARDIAN_SEEDS.start;
+    let summary = play_seeds(first..first + 16, 2, false);
+    assert_eq!(summary.failures, BTreeMap::new());
+    for path in ["account: frozen", "account: thawed", "transfer: paid with a nonce"] {
+        assert!(summary.paths.has(path), "{path}");
+    }
+}
+
 /// These guard no fix. They keep their stakes and faults, but their leaders follow from the chain's id, which has changed.
 #[test]
 fn seeds_that_once_failed_pass() {

@@ -115,7 +115,7 @@ impl<'a> World<'a> {
             most_steps: 0,
             oracle: Oracle::new(plan, cluster),
             commands: Vec::new(),
-            clients: Clients::default(),
+            clients: Clients::new(plan),
             follower,
             operators: Operators::default(),
         }

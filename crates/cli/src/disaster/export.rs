@@ -67,11 +67,18 @@ impl Export {
         files::create_with(&self.file, |file| {
             let mut file = BufWriter::new(file);
             for account in state.each(0..state.numbers()).filter(|it| it.balance > 0) {
-                writeln!(file, "{},{}", account.address, account.balance)?;
+                // A new chain begins with nobody frozen, so it must not be given a thief's money unasked.
+                let comment = if ledger.is_frozen(&account.address) { "# frozen: " } else { "" };
+                writeln!(file, "{comment}{},{}", account.address, account.balance)?;
             }
             file.flush()
         })?;
         drop(spinner);
+        let frozen = state.freezes().list().iter().filter(|(it, _)| ledger.balance(it) > 0).count() as u64;
+        if frozen > 0 {
+            let count = counted(frozen, "frozen account");
+            out.remark(&format!("The file has {count} as comments, which `genesis` leaves out."));
+        }
         let (accounts, supply, hash) = (ledger.account_count(), ledger.supply(), tip.id(&chain.id()).hash);
         out.show(
             &format!(
@@ -80,7 +87,7 @@ impl Export {
                 quote(&self.file),
                 tip.height
             ),
-            &json!({ "accounts": accounts, "supply": supply.to_string(), "height": tip.height, "block": hash }),
+            &json!({ "accounts": accounts, "frozen": frozen, "supply": supply.to_string(), "height": tip.height, "block": hash }),
         )
     }
 }

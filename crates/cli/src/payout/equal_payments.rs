@@ -105,7 +105,7 @@ impl Run {
     /// Whether this payment, which has the terms of the row at `place`, pays that row. It fails if it cannot tell.
     pub(super) fn is_paid_by(&self, place: usize, mark: Mark, receipt: &Receipt) -> Result<bool> {
         let (state, begun) = (self.journal.borrow().states()[place], self.journal.borrow().begun());
-        let expires = receipt.transfer.payment.expires;
+        let expires = receipt.transfer.payment.last_height();
         // Two payouts of 0.2.0 that have signed the very same transfer each know it by its mark, and need no question.
         let is_shared = self.plan.began_without_id()
             && self.restored.is_none()

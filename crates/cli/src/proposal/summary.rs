@@ -122,6 +122,10 @@ fn describe(change: &Change, Preview { present, coming, money, rules }: &Preview
                 .map(|was| format!(" {was} can then neither pay nor be paid."))
                 .unwrap_or_default()
         ),
+        Change::Set(Parameter::Guardian(guardian)) => format!(
+            "Let {guardian} freeze and thaw any account.{}",
+            epoch.money.guardian.map(|was| format!(" {was} no longer can.")).unwrap_or_default()
+        ),
         Change::Set(Parameter::MaxSupply(most)) => {
             format!("Let the issuer mint up to a supply of {}.", show(most))
         }

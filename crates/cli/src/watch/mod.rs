@@ -76,6 +76,9 @@ struct Notice {
     minted: bool,
     /// Whether the receiver is, whose balance does not rise.
     burned: bool,
+    /// `freeze` or `thaw`, if it is an order of the guardian, whose amount is 0.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    order: Option<&'static str>,
     reference: String,
     reference_hex: Reference,
     /// What the reference says, if the payment was to a tagged address. Any other gives some number too.
@@ -270,9 +273,10 @@ impl Courier {
             sender,
             receiver,
             amount: amount.to_string(),
-            fee: money.fee_from(&sender).to_string(),
+            fee: money.fee_on(&receipt.transfer.payment).to_string(),
             minted: money.is_issuer(&sender),
-            burned: money.is_issuer(&receiver),
+            burned: money.is_issuer(&receiver) && amount > 0,
+            order: receipt.transfer.payment.guardian_order().map(|it| it.name()),
             reference: reference_text(&reference),
             reference_hex: reference,
             tag: reference.tag().map(|it| it.to_string()),

@@ -27,7 +27,12 @@ struct Exchange {
 
 impl Exchange {
     fn new() -> Self {
-        let mut chain = Chain::prepare_with(&[1], 0, "--replay-window 4096 --slot-ms 400");
+        Self::with("")
+    }
+
+    fn with(options: &str) -> Self {
+        let mut chain =
+            Chain::prepare_with(&[1], 0, &format!("--replay-window 4096 --slot-ms 400 {options}"));
         chain.launch();
         let api = format!("127.0.0.1:{}", chain.port(0));
         let answers = ["/v1/status", "/v1/barrier"].map(|path| (path, get(&api, path)));
@@ -201,13 +206,38 @@ async fn equal_orders_of_one_client_are_each_paid_from_an_outside_signer() {
     assert_eq!(pay_from_a_module(&exchange, [client.clone(), client]).await, 2);
 }
 
-/// A known issue.
 #[tokio::test]
-#[should_panic(expected = "two orders have one receipt")]
 async fn equal_orders_of_two_clients_are_each_paid_from_an_outside_signer() {
     let exchange = Exchange::new();
     let clients = [exchange.client(), exchange.client()];
     assert_eq!(pay_from_a_module(&exchange, clients).await, 2, "two orders have one receipt");
+}
+
+/// A known issue.
+#[tokio::test]
+#[should_panic(expected = "two orders have one receipt")]
+async fn equal_orders_of_two_clients_are_each_paid_from_an_outside_signer_under_protocol_2() {
+    let exchange = Exchange::with("--protocol 2");
+    let clients = [exchange.client(), exchange.client()];
+    assert_eq!(pay_from_a_module(&exchange, clients).await, 2, "two orders have one receipt");
+}
+
+#[tokio::test]
+async fn a_saved_transfer_with_a_nonce_is_paid_once_or_proven_to_have_expired() {
+    let exchange = Exchange::new();
+    let (client, folder) = (exchange.client(), &exchange.chain.folder);
+    let module = Module(exchange.key(), folder.chain_id());
+    let saved = client.sign_with(&module, exchange.customer, 250, TAG).await.unwrap();
+    assert!(saved.payment.nonce().is_some());
+    folder.write("saved.json", serde_json::json!(saved));
+    for name in ["a", "b"] {
+        folder.ok(&format!("submit saved.json --receipt {name}.json --api {}", exchange.api));
+        folder.ok(&format!("verify {name}.json"));
+    }
+    let late = Payment { expires: 1, ..saved.payment }.with_nonce(5).unwrap();
+    let outcome = client.submit(&client.sign_elsewhere(&module, late).await.unwrap()).await;
+    assert!(matches!(outcome, Err(Error::Expired(1))), "{outcome:?}");
+    assert_eq!(exchange.paid(), 1);
 }
 
 #[tokio::test]

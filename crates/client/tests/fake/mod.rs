@@ -266,7 +266,7 @@ async fn barrier(State(conduct): State<Conduct>) -> Response {
 
 async fn account(State(conduct): State<Conduct>, Path(address): Path<Address>) -> Json<Account> {
     let height = (conduct.height)(conduct.tip);
-    Json(Account { address, balance: balance(address, height - conduct.account_lag), height })
+    Json(Account { address, balance: balance(address, height - conduct.account_lag), height, frozen: false })
 }
 
 fn paid_up_to(height: Height) -> impl Iterator<Item = &'static Transfer> {

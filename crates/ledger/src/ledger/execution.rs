@@ -80,7 +80,7 @@ impl Ledger {
             return (0..ids.len()).try_for_each(|place| on_rejected(place, Rejection::Stale));
         }
         draft.reserve(ids.len());
-        let terms = (draft.is_strict, draft.last_expiry);
+        let terms = (draft.is_strict, draft.last_expiry, draft.allows_nonces);
         let (own, below) = draft.layers(self.tip.height);
         let mut leads = [Lead::default(); (2 * AHEAD + 1).next_power_of_two()];
         let (ring, at) =
@@ -144,7 +144,7 @@ impl Ledger {
             }
         }
         lead.id_hash = hash_of(&self.keys, fingerprint(id));
-        self.replay.prefetch(lead.id_hash, payment.expires);
+        self.replay.prefetch(lead.id_hash, payment.last_height());
         own.prefetch(lead.id_hash, lead.hashes);
         below.iter().for_each(|layer| layer.prefetch(lead.id_hash, lead.hashes));
     }
@@ -193,22 +193,22 @@ impl Ledger {
     fn pay(
         &self,
         (own, below): (&mut Changes, &[Arc<Changes>]),
-        (is_strict, last_expiry): (bool, Height),
+        (is_strict, last_expiry, allows_nonces): (bool, Height, bool),
         &Lead { guesses, hashes, id_hash }: &Lead,
         id: &TransferId,
         payment: &Payment,
     ) -> Result<(), Rejection> {
-        if payment.amount == 0 {
+        if payment.is_void() {
             return Err(Rejection::ZeroAmount);
         }
         if payment.receiver.has_small_order() {
             return Err(Rejection::UnsafeReceiver);
         }
-        let (id, expires) = (fingerprint(id), payment.expires);
+        let (id, expires) = (fingerprint(id), payment.last_height());
         if expires < own.height {
             return Err(Rejection::Expired);
         }
-        if expires > last_expiry {
+        if expires > last_expiry || payment.nonce().is_some() && !allows_nonces {
             return Err(Rejection::TooEarly);
         }
         if self.replay.contains(id_hash, id, expires)
@@ -217,6 +217,13 @@ impl Ledger {
         {
             return Err(Rejection::Replay);
         }
+        if payment.amount == 0 {
+            let order = own.freezes.check_order(&own.money, own.height, payment)?;
+            Arc::make_mut(&mut own.freezes).obey(order, payment.receiver, own.height);
+            own.spend(id_hash, id, expires);
+            return Ok(());
+        }
+        own.freezes.check_parties(payment)?;
         let sender = self.party(own, below, &payment.sender, guesses[0], hashes[0]);
         let receiver = self.party(own, below, &payment.receiver, guesses[1], hashes[1]);
         let before = [sender.balance, receiver.balance];

@@ -141,7 +141,10 @@ impl Intake {
     pub(super) fn refuse_early(&self, waiters: &mut Vec<Waiter>) {
         let (refusals, now, wait) = (self.refusals.lock(), Instant::now(), Cell::new(None));
         let is_refused = |waiter: &mut Waiter| {
-            wait.set(waiter.line.and_then(|_| refusals.of(now, &waiter.transfer.payment.sender)));
+            let payment = &waiter.transfer.payment;
+            let is_order =
+                payment.amount == 0 && self.node.chain.money_at(self.node.height() + 1).is_guardians(payment);
+            wait.set(waiter.line.filter(|_| !is_order).and_then(|_| refusals.of(now, &payment.sender)));
             wait.get().is_some()
         };
         let refused = Vec::from_iter(waiters.extract_if(.., is_refused).map(|it| (it, wait.get())));

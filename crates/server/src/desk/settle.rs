@@ -42,7 +42,8 @@ pub(super) async fn settle(node: Arc<Service>, height: Height, mut waiters: Vec<
 
 /// Returns those for which to try again, as do its parts.
 async fn try_to_settle(node: &Service, height: Height, waiters: Vec<Waiter>) -> Vec<Waiter> {
-    let ids: Vec<_> = waiters.iter().map(|it| (it.id, life(node, it.transfer.payment.expires))).collect();
+    let ids: Vec<_> =
+        waiters.iter().map(|it| (it.id, life(node, it.transfer.payment.last_height()))).collect();
     let places = node.read(height, move |archive| {
         Ok(Vec::from_iter(ids.iter().map(|(id, life)| locate(archive, id, life))))
     });
@@ -63,7 +64,7 @@ async fn try_to_settle(node: &Service, height: Height, waiters: Vec<Waiter>) -> 
             failed.push(waiter);
             continue;
         };
-        let (asker, expires) = (waiter.asker, waiter.transfer.payment.expires);
+        let (asker, expires) = (waiter.asker, waiter.transfer.payment.last_height());
         match place {
             Place::At(height, index) => {
                 held.entry(asker.origin).or_default().entry(height).or_default().push((waiter, index))
@@ -82,7 +83,7 @@ async fn try_to_settle(node: &Service, height: Height, waiters: Vec<Waiter>) -> 
 }
 
 fn answer_absent(waiter: Waiter, height: Height) {
-    let has_expired = waiter.transfer.payment.expires <= height;
+    let has_expired = waiter.transfer.payment.last_height() <= height;
     waiter.answer(if has_expired { Outcome::Expired } else { Outcome::rejected(Code::Unavailable) });
 }
 
@@ -120,7 +121,8 @@ async fn settle_archived(node: &Service, height: Height, mut waiters: Vec<(Waite
         if waiter.client.is_closed() {
             continue;
         }
-        let question = Question::Transfer { id: waiter.id, expires: waiter.transfer.payment.expires, before };
+        let question =
+            Question::Transfer { id: waiter.id, expires: waiter.transfer.payment.last_height(), before };
         let (id, asked) = (waiter.id, Instant::now());
         match node.recall_block(question).await {
             Ok(None) => answer_absent(waiter, height),
@@ -162,7 +164,7 @@ async fn read_lives(node: &Service, height: Height, waiters: &mut Vec<(Waiter, H
     let mut read = BTreeSet::from([0]);
     loop {
         let (waiter, before) = waiters.last().filter(|(it, _)| !it.client.is_closed())?;
-        let mut dropped = life(node, waiter.transfer.payment.expires).take_while(|it| it < before);
+        let mut dropped = life(node, waiter.transfer.payment.last_height()).take_while(|it| it < before);
         if let Some(next) = dropped.find(|it| !read.contains(it)) {
             let (block, proof) = node.recall_block(Question::Block(next)).await.ok()??;
             answer_those_in(&block, proof, waiters);

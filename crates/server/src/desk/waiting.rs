@@ -90,7 +90,7 @@ impl Waiting {
         for (mut waiter, verdict) in verdicts {
             match verdict {
                 Admission::Pending => {
-                    self.first_expiry = self.first_expiry.min(waiter.transfer.payment.expires);
+                    self.first_expiry = self.first_expiry.min(waiter.transfer.payment.last_height());
                     let waiters = self.pending.entry(waiter.id).or_default();
                     waiter.admit(waiters.is_empty());
                     waiters.push(waiter);
@@ -168,7 +168,7 @@ impl Waiting {
         self.pending.retain(|_, waiters| {
             waiters.retain(|waiter| !waiter.client.is_closed());
             // They have one id, and so one last height.
-            match waiters.first().map(|waiter| waiter.transfer.payment.expires) {
+            match waiters.first().map(|waiter| waiter.transfer.payment.last_height()) {
                 Some(expires) if expires <= self.height => overdue.extend(waiters.drain(..)),
                 Some(expires) => self.first_expiry = self.first_expiry.min(expires),
                 None => {}
@@ -185,6 +185,11 @@ fn code_of(rejection: Rejection) -> Code {
     match rejection {
         Rejection::TooManyAccounts => Code::TooManyAccounts,
         Rejection::AboveMaxSupply => Code::AboveMaxSupply,
+        Rejection::SenderFrozen => Code::SenderFrozen,
+        Rejection::ReceiverFrozen => Code::ReceiverFrozen,
+        Rejection::NotGuardian => Code::NotGuardian,
+        Rejection::FrozenSince => Code::FrozenSince,
+        Rejection::TooManyFrozen => Code::TooManyFrozen,
         Rejection::FormerIssuer => Code::FormerIssuer,
         Rejection::IssuerToItself => Code::IssuerToItself,
         _ => Code::InsufficientFunds,

@@ -64,7 +64,7 @@ impl Backend for Stalled {
     }
 
     fn account(&self, address: Address) -> Asked<'_, Account> {
-        Box::pin(async move { Ok(Account { address, balance: 0, height: 1 }) })
+        Box::pin(async move { Ok(Account { address, balance: 0, height: 1, frozen: false }) })
     }
 
     fn balance_proof(&self, _: Address) -> Asked<'_, Option<BalanceProof>> {

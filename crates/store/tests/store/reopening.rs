@@ -195,3 +195,16 @@ fn evidence_is_kept_and_one_liar_cannot_crowd_out_another() {
     drop(store);
     assert_eq!(world.open().archive.evidence(), expected);
 }
+
+#[test]
+fn a_checkpoint_keeps_the_frozen_accounts() {
+    let (world, frozen) = (World::new(6, 3), vec![(tidewater_chain::Address([9; 32]), 2)]);
+    let mut store = world.open();
+    world.advance(&mut store, 6);
+    store.ledger = store.ledger.with_freezes(frozen.clone());
+    store.log.checkpoint(store.ledger.snapshot());
+    drop(store);
+    let store = world.open();
+    world.check(&store, 6);
+    assert_eq!(store.ledger.snapshot().freezes().list(), frozen);
+}

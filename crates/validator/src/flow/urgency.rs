@@ -36,7 +36,8 @@ pub(crate) struct Urgency {
 impl Urgency {
     /// Counts a transfer at the final `height`.
     pub(crate) fn note(&mut self, rules: &Rules, height: Height, transfer: &Transfer) {
-        let is_urgent = (height + 1..=height + rules.span(URGENT_BLOCKS)).contains(&transfer.payment.expires);
+        let is_urgent =
+            (height + 1..=height + rules.span(URGENT_BLOCKS)).contains(&transfer.payment.last_height());
         self.lead = if is_urgent { (self.lead + 1).min(2 * MAJORITY) } else { self.lead.saturating_sub(1) };
     }
 

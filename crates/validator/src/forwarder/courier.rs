@@ -57,6 +57,8 @@ pub(super) struct Courier {
     timing: Timing,
     full_block: usize,
     unsent: VecDeque<Handle>,
+    /// The guardian's orders, which wait for no credit and no pause.
+    urgent: Vec<Handle>,
     /// When each of the latest new transfers came, as far as a block would hold them.
     arrivals: VecDeque<Time>,
     /// The longest that a leader holds back its answer.
@@ -81,6 +83,7 @@ impl Courier {
             timing,
             full_block,
             unsent: VecDeque::new(),
+            urgent: Vec::new(),
             arrivals: VecDeque::new(),
             answer_wait: GAP_PER_FORWARDER * validators as u32,
             gap_until: Time::ZERO,
@@ -103,6 +106,10 @@ impl Courier {
     /// These have waited longest, so they go first.
     pub(super) fn push_old(&mut self, handles: Vec<Handle>) {
         handles.into_iter().rev().for_each(|handle| self.unsent.push_front(handle));
+    }
+
+    pub(super) fn push_urgent(&mut self, handle: Handle) {
+        self.urgent.push(handle);
     }
 
     /// A leader has more of this traffic than its next block can take.
@@ -138,6 +145,9 @@ impl Courier {
 
     /// When there is next something to send.
     pub(super) fn deadline(&self) -> Option<Time> {
+        if !self.urgent.is_empty() {
+            return Some(Time::ZERO);
+        }
         let Line { leader, paused_until, .. } = self.line;
         let due = if self.unsent.len() >= TRANSFERS_PER_MESSAGE { Time::ZERO } else { self.gap_until };
         let blocked = self.unsent.is_empty() || (leader.is_some() && self.line.credit_left() == 0);
@@ -152,6 +162,9 @@ impl Courier {
 
     /// As many as may be sent now. A transfer could be sent later by `slack`, and still reach the same block.
     pub(super) fn take(&mut self, now: Time, slack: Duration) -> Vec<Handle> {
+        if !self.urgent.is_empty() {
+            return std::mem::take(&mut self.urgent);
+        }
         let waiting = self.unsent.len();
         let ripe = if now >= self.gap_until { waiting } else { waiting - waiting % TRANSFERS_PER_MESSAGE };
         if ripe == waiting {

@@ -8,7 +8,7 @@
 use std::collections::VecDeque;
 use std::hint::black_box;
 
-use tidewater_chain::{Address, Block, Height, Payment, Slot, Transfer, TransferId, Window};
+use tidewater_chain::{Address, Block, Height, Slot, Transfer, TransferId, Window};
 use tidewater_ledger::{Ledger, Promised, Rejection};
 
 use super::senders::Senders;
@@ -149,7 +149,7 @@ impl Outbox {
     /// The transfer, if it is here and has not expired by the final `height`.
     pub(super) fn find(&self, id: &TransferId, height: Height) -> Option<Handle> {
         let place = self.pending.find(id)?;
-        (self.pending[place].transfer.payment.expires > height).then(|| self.handle(place))
+        (self.pending[place].transfer.payment.last_height() > height).then(|| self.handle(place))
     }
 
     fn handle(&self, place: Place) -> Handle {
@@ -331,7 +331,7 @@ impl Outbox {
         let (mut expired, mut sample, mut rest) = (Vec::new(), Vec::new(), Vec::new());
         places.retain(|&place| {
             let pending = &self.pending[place];
-            if pending.transfer.payment.expires <= height {
+            if pending.transfer.payment.last_height() <= height {
                 expired.push(self.remove(place));
                 return false;
             }
@@ -414,7 +414,7 @@ impl Outbox {
     /// Takes out all that the blocks which a leap has passed over may hold.
     pub(super) fn on_leap(&mut self, ledger: &Ledger) -> Vec<TransferId> {
         let is_settled = |&place: &Place| {
-            let Payment { expires, .. } = self.pending[place].transfer.payment;
+            let expires = self.pending[place].transfer.payment.last_height();
             expires <= ledger.tip().height || ledger.is_spent(self.pending.key(place), expires)
         };
         let settled = Vec::from_iter(self.pending.below(Place::MAX).filter(is_settled));

@@ -25,6 +25,7 @@ pub(super) enum Setting {
     Proofs(u16),
     Extension { name: String, value: String },
     SlotMs(u32),
+    Guardian(Account),
 }
 
 impl Setting {
@@ -47,6 +48,7 @@ impl Setting {
             }
             Setting::Proofs(version) => tagged(10, &version.to_le_bytes()),
             Setting::SlotMs(slot_ms) => tagged(12, &slot_ms.to_le_bytes()),
+            Setting::Guardian(account) => tagged(13, &account.0),
             Setting::Extension { name, value } => {
                 tagged(11, &[name, value].map(|it| list(it.len(), it.as_bytes())).concat())
             }
@@ -75,6 +77,7 @@ pub(crate) struct Parameters {
     pub former_issuers: Vec<Address>,
     pub max_supply: Option<u64>,
     pub max_accounts: Option<u32>,
+    pub guardian: Option<Address>,
     pub has_currency: bool,
 }
 
@@ -103,6 +106,10 @@ impl Parameters {
                     ensure!((50..=60_000).contains(&slot_ms) && is_near && has_window, "SlotTime");
                     next.slot_ms = slot_ms;
                 }
+                Setting::Guardian(account) => {
+                    ensure!(self.protocol >= 3, "Money");
+                    next.guardian = Some(account.0);
+                }
                 Setting::Fee(fee) => next.fee = fee.0,
                 Setting::FeeAccount(account) => next.fee_account = Some(account.0),
                 Setting::MaxFee(fee) => is_allowed &= next.max_fee.replace(fee.0).is_none(),
@@ -130,6 +137,7 @@ impl Parameters {
         let is_former = |it: &Address| next.former_issuers.contains(it);
         let rules = [
             is_allowed,
+            next.guardian.is_none_or(|it| Some(it) != next.issuer && !is_former(&it)),
             next.fee == 0 || next.fee_account.is_some() && Some(next.fee) <= next.max_fee,
             !next.fee_account.iter().chain(&next.issuer).any(is_former),
             next.issuer.is_none()

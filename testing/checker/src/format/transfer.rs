@@ -32,8 +32,17 @@ impl Transfer {
         u64::from_le_bytes(self.field(64))
     }
 
+    pub(crate) fn reference(&self) -> [u8; 16] {
+        self.field(72)
+    }
+
+    pub(crate) fn has_nonce(&self) -> bool {
+        self.0[95] >= 0x80
+    }
+
+    /// Its last height.
     pub(crate) fn expires(&self) -> u64 {
-        u64::from_le_bytes(self.field(88))
+        u64::from_le_bytes(self.field(88)) & if self.has_nonce() { (1 << 36) - 1 } else { u64::MAX }
     }
 
     pub(super) fn signed(&self, chain: &Hash) -> Vec<u8> {
@@ -104,6 +113,7 @@ impl<'de> Deserialize<'de> for Transfer {
             amount: Money,
             reference: Hex<16>,
             expires: u64,
+            nonce: Option<u64>,
         }
         #[derive(Deserialize)]
         struct Json {
@@ -111,12 +121,19 @@ impl<'de> Deserialize<'de> for Transfer {
             signature: Hex<64>,
         }
         let Json { payment, signature } = Json::deserialize(input)?;
+        let expires = match payment.nonce {
+            None => payment.expires,
+            Some(nonce) if nonce < 1 << 27 && payment.expires < 1 << 36 => {
+                1 << 63 | nonce << 36 | payment.expires
+            }
+            Some(_) => return Err(serde::de::Error::custom("the nonce does not fit")),
+        };
         let bytes = [
             &payment.sender.0[..],
             &payment.receiver.0,
             &payment.amount.0.to_le_bytes(),
             &payment.reference.0,
-            &payment.expires.to_le_bytes(),
+            &expires.to_le_bytes(),
             &signature.0,
         ]
         .concat();

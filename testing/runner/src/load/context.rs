@@ -66,7 +66,7 @@ impl Context {
 
     /// Where to ask after a transfer, however old.
     pub(super) fn path_of(&self, transfer: &Transfer) -> String {
-        format!("/v1/transfers/{}?expires={}", transfer.id(&self.chain.id()), transfer.payment.expires)
+        format!("/v1/transfers/{}?expires={}", transfer.id(&self.chain.id()), transfer.payment.last_height())
     }
 
     /// Records that `validator` sent something wrong, unless it is one of the liars.

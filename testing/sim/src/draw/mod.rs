@@ -79,6 +79,9 @@ pub(crate) const HAUNTED_SEEDS: Range<u64> = 9_000_000..10_000_000;
 /// As [`MANGLE_SEEDS`], but the liars [shirk](Lie::Shirk).
 const SHIRK_SEEDS: Range<u64> = 57_000_000..58_000_000;
 
+/// As [`MONEY_SEEDS`] on protocol 3, or with an upgrade to it. In these alone there is a guardian, and transfers have nonces.
+pub(crate) const GUARDIAN_SEEDS: Range<u64> = 78_000_000..79_000_000;
+
 /// Each of these has the plan of the seed that is this range's start lower, on protocol 3. If its committee changes, half
 /// begin on that seed's protocol, and upgrade.
 pub(crate) const PROTOCOL_3_SEEDS: Range<u64> = 3_000_000_000..4_000_000_000;
@@ -100,6 +103,12 @@ impl Plan {
             return Self::draw_with_lie(seed, Lie::Shirk);
         } else if MONEY_SEEDS.contains(&seed) {
             return Self::draw_with_money(seed);
+        } else if GUARDIAN_SEEDS.contains(&seed) {
+            let mut plan = Self::draw_for_protocol_3(
+                PROTOCOL_3_SEEDS.start + MONEY_SEEDS.start + seed - GUARDIAN_SEEDS.start,
+            );
+            plan.money.has_guardian = true;
+            return Self { seed, ..plan };
         } else if EPOCH_SEEDS.contains(&seed) {
             return epochs::draw(seed, &mut seed::rng(seed, "epochs", 0));
         } else if HAUNTED_SEEDS.contains(&seed) {

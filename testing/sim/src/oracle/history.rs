@@ -5,8 +5,8 @@ use std::fmt::Display;
 use std::sync::Arc;
 
 use tidewater_chain::{
-    Address, Batch, Block, BlockId, Chain, Height, MAX_NUMBERING_AGE, Money, Transfer, TransferId,
-    ValidatorId,
+    Address, Batch, Block, BlockId, Chain, GuardianOrder, Height, MAX_NUMBERING_AGE, Money, Payment,
+    Transfer, TransferId, ValidatorId,
 };
 use tidewater_ledger::Ledger;
 use tidewater_validator::{Admission, Validator};
@@ -24,6 +24,8 @@ pub(super) struct History {
     /// All that an account with money has ever signed.
     issued: BTreeMap<TransferId, Transfer>,
     paid_at: BTreeMap<TransferId, Height>,
+    /// Each order that has been obeyed: its height, its account, and whether it freezes.
+    orders: Vec<(Height, Address, bool)>,
     epochs: Arc<Chain>,
 }
 
@@ -36,6 +38,7 @@ impl History {
             blocks: Vec::new(),
             issued: BTreeMap::new(),
             paid_at: BTreeMap::new(),
+            orders: Vec::new(),
             epochs: cluster.chain.clone(),
         }
     }
@@ -88,15 +91,28 @@ impl History {
                 paths.reach("account: opened again");
             }
             self.pay(id, transfer, (header.height, &money), &mut balances)?;
-            if balances[&transfer.payment.sender] == 0 {
+            if let Some(order) = transfer.payment.guardian_order() {
+                paths.reach(if order == GuardianOrder::Freeze {
+                    "account: frozen"
+                } else {
+                    "account: thawed"
+                });
+            } else if balances[&transfer.payment.sender] == 0 {
                 paths.reach("account: emptied");
+            }
+            if transfer.payment.nonce().is_some() {
+                paths.reach("transfer: paid with a nonce");
             }
         }
         if block.body().transfers().iter().any(Transfer::is_half) {
             require!(self.epochs.rules(id.slot).allows_halves(), "money", "{header:?} holds halves");
             paths.reach("block: half signatures");
         }
-        let payers = block.body().transfers().iter().filter(|it| Some(it.payment.sender) != money.issuer);
+        let payers = block
+            .body()
+            .transfers()
+            .iter()
+            .filter(|it| Some(it.payment.sender) != money.issuer && it.payment.amount > 0);
         if let Some(account) = money.fee_account {
             *balances.entry(account).or_default() += money.fee * payers.count() as u64;
         }
@@ -119,10 +135,21 @@ impl History {
             "no client signed {transfer:?}"
         );
         require!(self.paid_at.insert(*id, height).is_none(), "money", "{id} is paid twice");
-        let timely = (height..=self.last_expiry(height)).contains(&payment.expires);
+        let timely = (height..=self.last_expiry(height)).contains(&payment.last_height())
+            && !self.lacks_nonces(payment, height);
         require!(timely, "money", "{payment:?} is paid at height {height}");
         require!(!payment.receiver.has_small_order(), "money", "{payment:?} is anyone's to take");
         let (parties, amount) = ([payment.sender, payment.receiver], payment.amount);
+        if let Some(order) = payment.guardian_order() {
+            let latest = self.frozen_at(&payment.receiver, height);
+            let is_stale =
+                matches!(order, GuardianOrder::Thaw { as_of } if as_of >= height || latest > Some(as_of));
+            require!(Some(payment.sender) == money.guardian && !is_stale, "money", "{payment:?} is obeyed");
+            self.orders.push((height, payment.receiver, order == GuardianOrder::Freeze));
+            return Ok(());
+        }
+        let is_frozen = parties.iter().any(|it| self.frozen_at(it, height).is_some());
+        require!(!is_frozen, "money", "{payment:?} names a frozen account at height {height}");
         let [mints, burns] = parties.map(|it| Some(it) == money.issuer);
         let is_barred = mints && burns || parties.iter().any(|it| money.former_issuers.contains(it));
         require!(amount > 0 && !is_barred, "money", "{payment:?} is paid");
@@ -153,13 +180,23 @@ impl History {
         Ok(())
     }
 
+    /// The height of the account's latest freeze, if it is frozen by the orders up to `height`.
+    fn frozen_at(&self, account: &Address, height: Height) -> Option<Height> {
+        let &(at, _, freezes) = self.orders.iter().rfind(|(at, it, _)| *at <= height && it == account)?;
+        freezes.then_some(at)
+    }
+
+    fn lacks_nonces(&self, payment: &Payment, height: Height) -> bool {
+        payment.nonce().is_some() && self.epochs.rules_at(height).protocol < 3
+    }
+
     pub(super) fn is_paid_by(&self, id: &TransferId, height: Height) -> bool {
         self.paid_at.get(id).is_some_and(|&at| at <= height)
     }
 
     /// `height` is that of the last final block that the validator has announced.
     pub(super) fn check_expired(&self, id: &TransferId, height: Height) -> Verdict {
-        let over = self.issued.get(id).is_some_and(|transfer| transfer.payment.expires <= height);
+        let over = self.issued.get(id).is_some_and(|transfer| transfer.payment.last_height() <= height);
         require!(
             over && !self.paid_at.contains_key(id),
             "answers",
@@ -170,14 +207,18 @@ impl History {
 
     pub(super) fn check_admission(&self, id: &TransferId, verdict: Admission, height: Height) -> Verdict {
         let payment = self.issued[id].payment;
-        let settled_by = |height| self.is_paid_by(id, height) || payment.expires <= height;
+        let settled_by = |height| self.is_paid_by(id, height) || payment.last_height() <= height;
         let right = match verdict {
             Admission::Pending => {
-                !settled_by(height) && payment.amount > 0 && !payment.receiver.has_small_order()
+                !settled_by(height) && !payment.is_void() && !payment.receiver.has_small_order()
             }
             Admission::Settled { height: by } => by <= height && settled_by(by),
-            Admission::TooEarly => payment.expires > self.last_expiry(height + 1),
-            Admission::ZeroAmount => payment.amount == 0,
+            Admission::TooEarly => {
+                payment.last_height() > self.last_expiry(height + 1)
+                    || self.lacks_nonces(&payment, height + 1)
+                    || matches!(payment.guardian_order(), Some(GuardianOrder::Thaw { as_of }) if as_of > height)
+            }
+            Admission::ZeroAmount => payment.is_void(),
             Admission::UnsafeReceiver => payment.receiver.has_small_order(),
             Admission::Declined(_) => self.epochs.money_at(0).max_accounts.is_some(),
             Admission::InsufficientFunds
@@ -201,8 +242,9 @@ impl History {
     /// Of the transfers that could still be paid, the ledger must know just which have been.
     pub(super) fn check_replay_window(&self, validator: &Validator) -> Verdict {
         let (ledger, height) = (validator.ledger(), validator.ledger().tip().height);
-        for (id, transfer) in self.issued.iter().filter(|(_, it)| it.payment.expires > height) {
-            let (theirs, due) = (ledger.is_spent(id, transfer.payment.expires), self.is_paid_by(id, height));
+        for (id, transfer) in self.issued.iter().filter(|(_, it)| it.payment.last_height() > height) {
+            let (theirs, due) =
+                (ledger.is_spent(id, transfer.payment.last_height()), self.is_paid_by(id, height));
             require!(theirs == due, "money", "{} has {id} as spent: {theirs}", validator.id());
         }
         Ok(())
@@ -210,7 +252,7 @@ impl History {
 
     /// The transfers that have neither been paid nor expired by `height`.
     pub(super) fn open_at(&self, height: Height) -> impl Iterator<Item = &TransferId> {
-        let unexpired = self.issued.iter().filter(move |(_, it)| it.payment.expires > height);
+        let unexpired = self.issued.iter().filter(move |(_, it)| it.payment.last_height() > height);
         unexpired.map(|(id, _)| id).filter(move |id| !self.is_paid_by(id, height))
     }
 
@@ -222,6 +264,10 @@ impl History {
         require!(supply == balances.values().sum::<u64>(), "money", "{id} counts a supply of {supply}");
         let (kept, due) = (ledger.footprint(), self.lately_funded(ledger.tip().height));
         require!(kept == due, "money", "{id} keeps {kept} accounts, and {due} have lately held money");
+        for (_, account, _) in &self.orders {
+            let (theirs, due) = (ledger.is_frozen(account), self.frozen_at(account, ledger.tip().height));
+            require!(theirs == due.is_some(), "money", "{id} has {account} as frozen: {theirs}");
+        }
         for (address, &balance) in balances {
             let theirs = ledger.balance(address);
             require!(theirs == balance, "money", "{id} gives {address} {theirs} for {balance}");

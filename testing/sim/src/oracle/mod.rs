@@ -473,7 +473,7 @@ impl<'a> Oracle<'a> {
                 self.paths.reach("transfer: refused as below the least balance");
             }
             if verdict == Admission::Pending && is_sure {
-                self.orders.on_taken(now, id, *transfer_id, transfer.payment.expires);
+                self.orders.on_taken(now, id, *transfer_id, transfer.payment.last_height());
             }
         }
         Ok(())

@@ -2,6 +2,8 @@ use tidewater_chain::DEFAULT_BLOCK_LIMIT;
 use tidewater_chain::testing::{BALANCE, TestChain};
 use tidewater_chain::{Batch, Body, Chain, Reference, Signature};
 
+use tidewater_chain::Payment;
+
 use super::*;
 
 const LEAST: u64 = 100;

@@ -171,3 +171,31 @@ fn a_forwarders_pile_holds_up_none_of_its_other_transfers_and_gets_a_quarter_bes
     intake.allow_piles(7);
     assert_eq!((piled_of(&mut intake, usize::MAX), intake.checked()), (7, 0));
 }
+
+fn order(number: usize) -> Transfer {
+    Transfer { payment: Payment { amount: 0, ..transfer(number).payment }, ..transfer(number) }
+}
+
+#[test]
+fn an_order_is_checked_and_tried_first_though_a_flood_fills_its_forwarders_share() {
+    let mut intake = next_leader();
+    forward(&mut intake, HONEST, 0..TURN);
+    while check(&mut intake).is_some() {}
+    forward(&mut intake, HONEST, TURN..usize::MAX);
+    intake.set_checking(Checking::Nobody);
+    assert!(intake.take(Time::ZERO, HONEST, Traffic::Ordinary, vec![order(0)]));
+    assert_eq!(intake.deadline(), Some(Time::ZERO));
+    assert_eq!(check(&mut intake), Some(vec![(HONEST, order(0))]));
+    assert_eq!(intake.pop().unwrap().transfer, order(0));
+}
+
+#[test]
+fn a_liars_false_orders_get_few_early_checks_and_do_not_bury_a_true_one() {
+    let mut intake = next_leader();
+    intake.set_checking(Checking::Nobody);
+    intake.take(Time::ZERO, LIAR, Traffic::Ordinary, (1..5_000).map(order).collect());
+    intake.take(Time::ZERO, HONEST, Traffic::Ordinary, vec![order(0)]);
+    assert_eq!(check(&mut intake).unwrap().len(), crate::policy::forwarder::URGENT_ORDERS + 1);
+    assert_eq!(check(&mut intake), None);
+    assert_eq!([(); 2].map(|()| intake.pop().unwrap().transfer)[1], order(0));
+}

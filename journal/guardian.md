@@ -1,0 +1,36 @@
+# The guardian
+
+After every validator had approved a new issuer, the stolen key went on minting for 455 s, for a change waits for its boundary. Nothing could stop a holder's key at all.
+
+## An order is a transfer of nothing
+
+An amount of 0 was invalid, so it was free to mean something. An order has the target for its receiver, and a word in its reference. So it is signed, forwarded, packed, proven and listed by the code that there was, and a transfer gains no byte. The reference's other bytes are random: without them a second freeze could get the receipt of the first, from before a thaw.
+
+It is free, or a guardian with no money could not act. Its own account is an ordinary one. To bar that from paying would let a proposal lock any account, and so would need a consent, as the issuer's does.
+
+## Where the flag lives
+
+| option | why, or why not |
+|---|---|
+| The top bit of the balance | It costs no memory and no look-up. But the supply must then stay below 2^63, which running chains have not promised. Every reader of a balance or a proof must mask it. And the issuer holds nothing, so it has no row: an empty account would have to keep a number |
+| **A map of its own** | Rows, numbers and proofs of balance stay as they are. Each state holds the whole map by a shared pointer, and a block with an order copies it once, so a fork needs no undo. A checkpoint has it as a last field, and a snapshot as pages, only if it is not empty |
+
+With nobody frozen, a transfer tests one length. Otherwise it tests two bits of a filter of 32 kB, and looks at the map only on a hit. The cap of 100,000 bounds the copy, and what a stolen guardian's key can make every validator keep. The issuer is exempt from it.
+
+A proof of balance does not say whether the account is frozen. A freeze's receipt proves that it was, and a node's word that it still is.
+
+## A thaw that comes late
+
+The replay window stops a thaw that is sent again. It does not stop one that was held up while the guardian froze the account again.
+
+| option | why, or why not |
+|---|---|
+| A counter of orders | The guardian would have to read it first, and two of its machines would collide in an emergency |
+| The thaw names the freeze's id | It would need that receipt, or an unproven answer |
+| **The thaw names the height that its signer had seen** | The client has that height anyway. The map keeps the height of the latest freeze, and a freeze of a frozen account renews it. A height to come is refused |
+
+A freeze that comes late does undo a later thaw. That errs on the safe side, and has a receipt.
+
+## A flood
+
+One sender's flood is a pile, which light senders pass. But a stolen issuer can fund any number of light senders. So orders pass every queue: a stream's early refusal, a follower's and a forwarder's room, the forwarder's credit and pauses, and the leader's checks and turns. A leader takes any transfer of nothing for an order, and gives each forwarder 16 early checks in a window, so a liar gains little by it. An order still shares the server's turns among connections, and the wire.
