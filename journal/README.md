@@ -59,6 +59,7 @@ A page called *attacked* tells of an attempt to break a design, and is listed af
 - [Fixed shards](fixed-shards.md): an archive that stays put through changes, and silent stake that is excused from storage
 - [Fixed shards, attacked](fixed-shards-attacked.md): blocks lost at a boundary, and adopted shards that wore away
 - [Handing the archive over](handing-over.md): who keeps old shares, what lies about epochs found, and where each schedule is tested
+- [Changes without a mailing list](intents.md): say first and sign last, what an intent may outlast, and when the protocol switches
 - [The frame of protocol 3](protocol-3.md): one `Rules` for each epoch, a version of proofs, and who is ready
 - [The slot's time as a parameter](slot-time.md): a replay window that changes, and what keeps its length in time
 - [The slot's time, attacked](slot-time-attacked.md): hidden changes, killed payouts and late resends, and what held

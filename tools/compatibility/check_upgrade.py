@@ -36,8 +36,15 @@ OLD, NEW = "./old-tidewater", "tidewater"
 APIS = "127.0.0.1:8700,127.0.0.1:8701"
 
 
+def withholding(box: Sandbox, node: int) -> str:
+    """A copy of its config under which the chain changes its protocol only by hand. The old program would refuse it."""
+    box.run(f"(echo withhold_upgrade = true; cat {node}.toml) > {node}-withholding.toml")
+    return f"{node}-withholding.toml"
+
+
 def start(box: Sandbox, program: str, node: int) -> None:
-    command = f"follow --data-dir data-{node} --sources {APIS}" if node == FOLLOWER else f"run --config {node}.toml"
+    config = withholding(box, node) if program == NEW and node != FOLLOWER else f"{node}.toml"
+    command = f"follow --data-dir data-{node} --sources {APIS}" if node == FOLLOWER else f"run --config {config}"
     joining = f"{program} init --config {node}.toml; " * (node in (NEWCOMER, NEW_KEY))
     box.start(str(node), f"{joining}exec {program} {command} --api 127.0.0.1:{8700 + node}")
 

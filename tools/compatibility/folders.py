@@ -136,6 +136,8 @@ def check(box: Sandbox, release: str) -> None:
     old = json.loads((box.folder / "answers.json").read_text())
     receipts = sorted(box.folder.glob("receipts/*.json"))
     assert len(receipts) == 36, "the fixture lacks receipts"
+    # The chain stays on its protocol, so that the answers can be compared.
+    box.run("sed -i '1i withhold_upgrade = true' *.toml")
 
     def require_height(node: int) -> None:
         wait_for_height(node, old["height"])

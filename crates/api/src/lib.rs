@@ -6,6 +6,7 @@ mod barrier;
 mod block;
 mod compact;
 mod epochs;
+mod intents;
 mod members;
 mod money;
 mod problem;
@@ -20,6 +21,7 @@ pub use barrier::{Barrier, BarrierQuery, MAX_BARRIER_HOPS, MAX_BARRIER_WAIT, Min
 pub use block::{BlockQuery, BlocksQuery, FinalBlock, FrameError, MAX_FRAME_BYTES, ProofQuery, abridge};
 pub use compact::{BINARY_LINE, READS_BINARY_LINES, ShortPaths, WITH_SHORT_PATHS, transfer_lines};
 pub use epochs::{EpochsPage, EpochsQuery};
+pub use intents::{IntentStage, IntentStatus};
 pub use members::{MemberStatus, Members, ProposalTaken, Seen};
 pub use money::{Amount, BusySender, MoneyStatus};
 pub use problem::{Code, Problem};

@@ -56,4 +56,7 @@ pub struct Seen {
     pub slots_led: u64,
     /// How many of those have no block.
     pub slots_missed: u64,
+    /// The ids of the open intents in `/v1/status` that it is not known to say.
+    #[serde(default)]
+    pub missing_from: Vec<String>,
 }

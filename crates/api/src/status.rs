@@ -133,6 +133,9 @@ pub struct Status {
     /// the stake can.
     #[serde(default)]
     pub lacks_history: bool,
+    /// The changes that its operator intends, or a fifth of the stake does. An upgrade of the protocol is one.
+    #[serde(default)]
+    pub intents: Vec<crate::IntentStatus>,
     /// Whether it has yet to vote, and its log is missing, damaged or old. It then needs a chain that moves without it.
     #[serde(default)]
     pub lacks_log: bool,

@@ -9,8 +9,9 @@ use zerocopy::IntoBytes;
 
 use crate::keys::{VOTE_SUITE, parse_point};
 use crate::{
-    Aggregate, BlockId, Chain, Committee, Domain, Epoch, Hash, Header, Payment, ProofError, Seal, Signature,
-    SignedSlice, SignedVote, SliceHeader, Slot, Transfer, ValidatorId, ValidatorKeys, Vote, VoteSignature,
+    Aggregate, Approval, BlockId, Chain, Committee, Domain, Epoch, Hash, Header, Payment, ProofError,
+    Proposal, Seal, Signature, SignedSlice, SignedVote, SliceHeader, Slot, Transfer, ValidatorId,
+    ValidatorKeys, Vote, VoteSignature,
 };
 
 /// A value whose signatures have been checked.
@@ -159,6 +160,9 @@ pub trait Signer: Send + Sync {
 
     /// Signs a block's id.
     fn seal(&self, block: BlockId) -> Seal;
+
+    /// Approves a proposal, which its operator must have asked for.
+    fn approve(&self, chain_id: &Hash, proposal: &Proposal) -> Approval;
 }
 
 impl Committee {
@@ -287,6 +291,10 @@ impl Signer for KeySigner {
 
     fn attest(&self, slot: Slot, digest: &Hash) -> VoteSignature {
         self.keys.sign_with_vote_key(&Domain::Attestation.message(&self.chain.committee(slot).id(), digest))
+    }
+
+    fn approve(&self, chain_id: &Hash, proposal: &Proposal) -> Approval {
+        Approval::new(chain_id, proposal, &self.keys)
     }
 
     fn sign_slice(&self, header: SliceHeader) -> SignedSlice {

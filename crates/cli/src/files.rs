@@ -8,7 +8,7 @@ use serde::Serialize;
 use serde::de::DeserializeOwned;
 use tidewater_chain::{Chain, Genesis};
 use tidewater_node::files::{self, unreadable};
-pub(crate) use tidewater_node::files::{decode, folder_of, sync, through_links};
+pub(crate) use tidewater_node::files::{decode, folder_of, replace, sync, through_links};
 
 use crate::output::unparsed;
 
@@ -54,13 +54,4 @@ pub(crate) fn create(path: &Path, bytes: &[u8]) -> Result<()> {
 pub(crate) fn create_with(path: &Path, write: impl Fn(&mut dyn Write) -> std::io::Result<()>) -> Result<()> {
     files::create_with(path, write, 0o666)
         .with_context(|| format!("cannot create {}; choose another path", path.display()))
-}
-
-/// Writes a file that holds no secret, in one step, in the place of any that is there.
-pub(crate) fn replace(path: &Path, bytes: &[u8]) -> std::io::Result<()> {
-    let path = &through_links(path)?;
-    let draft = path.with_added_extension(format!("{:016x}", rand::random::<u64>()));
-    files::create(&draft, bytes, 0o666)?;
-    std::fs::rename(&draft, path).inspect_err(|_| drop(std::fs::remove_file(&draft)))?;
-    sync(path)
 }

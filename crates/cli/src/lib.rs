@@ -26,6 +26,7 @@ mod proposal;
 mod query;
 mod renew;
 mod request;
+mod restart;
 mod restore;
 mod sign;
 mod signals;
@@ -60,6 +61,9 @@ Launch a chain among strangers:
   tidewater config > validator.toml && tidewater init && tidewater run  # each
 
 Change its committee:
+  tidewater intend --admit di.json=15 --remove bo                       # each, beside its validator
+
+The same by hand:
   tidewater propose --admit di.json=15 --remove bo > proposal.json      # anyone
   tidewater approve proposal.json --out ana.approval                    # each
   tidewater enact proposal.json *.approval                              # anyone
@@ -123,6 +127,10 @@ enum Command {
     Propose(proposal::Propose),
     Approve(proposal::Approve),
     Enact(proposal::Enact),
+    Intend(proposal::Intend),
+    Intents(proposal::ListIntents),
+    Withdraw(proposal::Withdraw),
+    AwaitRestart(restart::AwaitRestart),
     Confirm(validator::Confirm),
     Restore(restore::Restore),
     ExportBlocks(cold::ExportBlocks),
@@ -197,6 +205,10 @@ impl Command {
             Self::Propose(command) => block_on(command.run(out)),
             Self::Approve(command) => block_on(command.run(out)),
             Self::Enact(command) => block_on(command.run(out)),
+            Self::Intend(command) => command.run(out),
+            Self::Intents(command) => command.run(out),
+            Self::Withdraw(command) => command.run(out),
+            Self::AwaitRestart(command) => block_on(command.run(out)),
             Self::Confirm(command) => command.run(out),
             Self::Restore(command) => block_on(command.run(out)),
             Self::ExportBlocks(command) => block_on(command.run(out)),

@@ -12,8 +12,18 @@ use crate::connection::Api;
 use crate::output::{Output, percent, time};
 
 const TIMEOUT: Duration = Duration::from_secs(5);
-const HEADINGS: [&str; 9] =
-    ["#", "NAME", "STAKE", "SHARE", "ADDRESS", "VERSION", "LAST VOTE", "SLOTS MISSED", "EVIDENCE"];
+const HEADINGS: [&str; 10] = [
+    "#",
+    "NAME",
+    "STAKE",
+    "SHARE",
+    "ADDRESS",
+    "VERSION",
+    "LAST VOTE",
+    "SLOTS MISSED",
+    "EVIDENCE",
+    "MISSING FROM INTENTS",
+];
 const MAY_BE_OLD: &str = "NOT known to be up to date: the node is cut off, behind or no member, or the chain stands. This is the last \
                           committee that it knows.\n";
 const FOLLOWERS_COLUMNS: usize = 5;
@@ -99,6 +109,7 @@ fn describe(Members { epoch, boundary_height, members }: &Members, is_follower: 
             FOLLOWERS_COLUMNS,
             "\nThis is a follower, which sees no links, votes or evidence. Ask validators for those.",
         ),
+        false if members.iter().all(|it| it.seen.missing_from.is_empty()) => (HEADINGS.len() - 1, ""),
         false => (HEADINGS.len(), ""),
     };
     let line = |row: &[String; HEADINGS.len()]| {
@@ -111,7 +122,7 @@ fn describe(Members { epoch, boundary_height, members }: &Members, is_follower: 
 
 /// Strangers choose the names and addresses, so they are escaped for the terminal.
 fn row(it: &MemberStatus, total: u64) -> [String; HEADINGS.len()] {
-    let Seen { address, link_version, last_vote_ms, slots_led, slots_missed } = &it.seen;
+    let Seen { address, link_version, last_vote_ms, slots_led, slots_missed, missing_from } = &it.seen;
     [
         it.id.to_string(),
         format!("{:?}", it.name),
@@ -125,6 +136,7 @@ fn row(it: &MemberStatus, total: u64) -> [String; HEADINGS.len()] {
         last_vote_ms.map_or("none seen".into(), |ms| format!("{} ago", time(Duration::from_millis(ms)))),
         format!("{slots_missed} of {slots_led}"),
         if it.evidence > 0 { "SIGNED TWICE" } else { "none" }.into(),
+        missing_from.join(" ").escape_debug().to_string(),
     ]
 }
 

@@ -119,6 +119,7 @@ impl Handle {
             stall: None,
             lacks_history: false,
             resuming_stake: 0,
+            intents: Vec::new(),
             lacks_log: false,
             lacks_trusted_epoch: false,
             awaited_epoch: None,

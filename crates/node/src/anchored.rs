@@ -7,7 +7,8 @@ use std::time::Duration;
 
 use anyhow::Result;
 use tidewater_chain::{
-    BlockId, Hash, KeySigner, Seal, SignedSlice, SignedVote, Signer, SliceHeader, Slot, Vote, VoteSignature,
+    Approval, BlockId, Hash, KeySigner, Proposal, Seal, SignedSlice, SignedVote, Signer, SliceHeader, Slot,
+    Vote, VoteSignature,
 };
 use tidewater_server::Halt;
 use tidewater_store::AnchorLock;
@@ -38,6 +39,10 @@ impl Signer for AnchoredSigner {
 
     fn attest(&self, slot: Slot, digest: &Hash) -> VoteSignature {
         self.keys().attest(slot, digest)
+    }
+
+    fn approve(&self, chain_id: &Hash, proposal: &Proposal) -> Approval {
+        self.keys().approve(chain_id, proposal)
     }
 
     fn sign_slice(&self, header: SliceHeader) -> SignedSlice {

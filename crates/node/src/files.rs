@@ -125,6 +125,15 @@ fn unnamed_file(_folder: &Path, _mode: u32) -> Option<(File, PathBuf)> {
     None
 }
 
+/// Writes a file that holds no secret, in one step, in the place of any that is there.
+pub fn replace(path: &Path, bytes: &[u8]) -> io::Result<()> {
+    let path = &through_links(path)?;
+    let draft = path.with_added_extension(format!("{:016x}", rand::random::<u64>()));
+    create(&draft, bytes, 0o666)?;
+    fs::rename(&draft, path).inspect_err(|_| drop(fs::remove_file(&draft)))?;
+    sync(path)
+}
+
 /// Makes a file durable, and its name.
 pub fn sync(path: &Path) -> io::Result<()> {
     [path, folder_of(path)].into_iter().try_for_each(|it| File::open(it)?.sync_all())

@@ -16,6 +16,8 @@ mod config;
 pub mod files;
 mod hooks;
 mod identity;
+mod intent_requests;
+mod intents;
 mod keepsakes;
 mod key_file;
 mod moved;
@@ -33,11 +35,12 @@ mod validator_key;
 
 pub use config::Config;
 pub use hooks::Hooks;
+pub use intent_requests::IntentBook;
 pub use key_file::{read_seed, write_seed};
 pub use node::{Node, init, run};
 pub use operator::{
-    Confirmation, awaited_block, confirm, confirm_moved, cut_off_blocks, fuzz as fuzz_request, restore_block,
-    restore_epoch, stored_height, tie_parent, tie_start, wanted_blocks,
+    Confirmation, awaited_block, confirm, confirm_moved, cut_off_blocks, fuzz as fuzz_request, intend,
+    intents, restore_block, restore_epoch, stored_height, tie_parent, tie_start, wanted_blocks, withdraw,
 };
 pub use runtime::{SecondCopy, wall_clock_ms};
 pub use succession::Stopped;

@@ -188,6 +188,7 @@ impl Job {
             }
             Self::Signatures(_) => Lane::Background,
             Self::Snapshot(_) => Lane::Snapshots,
+            Self::Epoch(check) if check.is_sum() => Lane::Snapshots,
             Self::Epoch(_) => Lane::Workers,
         }
     }

@@ -5,7 +5,7 @@
 
 use std::time::Duration;
 
-use tidewater_chain::Committee;
+use tidewater_chain::{Committee, ValidatorId};
 
 use crate::context::Context;
 use crate::policy::peers::TICKS_MADE_UP;
@@ -28,15 +28,20 @@ impl Rota {
         round: Duration,
         messages: Vec<Message>,
     ) {
+        let due = self.due(cx, committee, round);
+        if !due.is_empty() {
+            cx.effects.send_all(Recipients::Many(due.into()), messages);
+        }
+    }
+
+    /// Those whose turn has come, for a caller that sends to them itself.
+    pub(crate) fn due(&mut self, cx: &Context, committee: &Committee, round: Duration) -> Vec<ValidatorId> {
         let passed = cx.now.saturating_since(std::mem::replace(&mut self.moved_at, cx.now));
         let (size, me) = (committee.size(), usize::from(cx.me));
         let from = self.place % size as f64;
         self.place = from + passed.min(cx.timing.tick * TICKS_MADE_UP).div_duration_f64(round) * size as f64;
         let turns = (from as usize..self.place as usize).map(|turn| (me + turn) % size);
-        let due = Vec::from_iter(turns.filter(|&peer| peer != me).map(|peer| peer as _));
-        if !due.is_empty() {
-            cx.effects.send_all(Recipients::Many(due.into()), messages);
-        }
+        turns.filter(|&peer| peer != me).map(|peer| peer as _).collect()
     }
 }
 

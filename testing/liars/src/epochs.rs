@@ -74,6 +74,20 @@ impl Herald {
                     out,
                 );
             }
+            // It tells each peer that it wants the same, or else junk.
+            EpochMessage::Intents { epoch, ref intents, .. }
+                if plot.lie == Lie::FalseEpoch && plot.rng.random_ratio(2, 3) =>
+            {
+                let intents = if plot.rng.random() { intents.clone() } else { vec![Hash(plot.rng.random())] };
+                let word = EpochMessage::Intents { epoch, intents, has_history: true };
+                send(&[from], vec![Message::Epoch(word)], out);
+            }
+            // It passes another's approval off as its own.
+            EpochMessage::Approval { .. }
+                if plot.lie == Lie::FalseEpoch && forges(plot) && plot.rng.random_ratio(1, 4) =>
+            {
+                send(&Vec::from_iter(plot.peers()), vec![Message::Epoch(message.clone())], out);
+            }
             _ => {}
         }
     }

@@ -134,7 +134,9 @@ impl World<'_> {
             Errand::Turn(_) => {
                 *turn_at = Micros::MAX;
                 let (validator, chain) = (process.machine.validator(), process.verifier.chain());
-                if validator.lacks_history() && chain.latest_epoch().rules.commits_to_history() {
+                let is_needed = chain.latest_epoch().rules.commits_to_history()
+                    || self.plan.succession.as_ref().is_some_and(|it| it.by_intents);
+                if validator.lacks_history() && is_needed {
                     let walk = history
                         .get_or_insert_with(|| HistoryWalk::from(validator.ledger().tip(), &chain.id()));
                     peaks = walk.go_on(&chain.id(), |height| {

@@ -5,8 +5,8 @@ use std::sync::Arc;
 
 use foldhash::quality::FixedState;
 use tidewater_chain::{
-    Aggregate, BlockId, Chain, Payment, Seal, Signature, SignedSlice, SignedVote, Signer, SliceHeader, Slot,
-    Transfer, ValidatorId, Verifier, Vote, VoteSignature,
+    Aggregate, Approval, BlockId, Chain, Payment, Proposal, Seal, Signature, SignedSlice, SignedVote, Signer,
+    SliceHeader, Slot, Transfer, ValidatorId, Verifier, Vote, VoteSignature,
 };
 
 /// Where a vote's signature keeps its tag. A real point and its negative agree in these bytes, so a liar's offsets
@@ -56,6 +56,11 @@ impl Signer for StandInSigner {
 
     fn attest(&self, _: Slot, digest: &tidewater_chain::Hash) -> VoteSignature {
         vote_signature(tag((self.0, digest)))
+    }
+
+    /// Approvals are rare, and are checked with real keys.
+    fn approve(&self, chain_id: &tidewater_chain::Hash, proposal: &Proposal) -> Approval {
+        Approval::new(chain_id, proposal, &tidewater_chain::testing::validator_keys(self.0))
     }
 
     fn sign_slice(&self, header: SliceHeader) -> SignedSlice {

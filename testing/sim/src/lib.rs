@@ -24,6 +24,7 @@ pub mod forecast;
 mod haunting;
 mod history;
 mod host;
+mod intents;
 mod meter;
 mod money;
 mod network;

@@ -50,7 +50,9 @@ impl World<'_> {
                 self.cluster.tell(known);
             }
         }
-        let Some(steps) = succession.changes.get(latest.number as usize) else { return Ok(()) };
+        let Some(steps) = succession.changes.get(latest.number as usize) else {
+            return if succession.by_intents { self.intend(None).map(drop) } else { Ok(()) };
+        };
         if succession.haunting.as_ref().is_some_and(|it| self.now <= it.leak_at) {
             return Ok(());
         }
@@ -73,7 +75,11 @@ impl World<'_> {
             let proposal = test.propose(steps.iter().map(change).chain(settings.map(Change::Set)).collect());
             test.approve(Proposal { expires: proposal.expires + u64::from(is_rival), ..proposal })
         });
-        let event = Event::Proposal(Box::new(approved.clone()));
+        let approved = Box::new(approved.clone());
+        if succession.by_intents && self.intend(Some(&approved.proposal))? {
+            return Ok(());
+        }
+        let event = Event::Proposal(approved);
         let members = (0..self.hosts.len()).filter(|&host| latest.committee.contains(self.hosts[host].id));
         // Seldom, so that it has to spread by itself. But rivals must both be about.
         let host =
@@ -86,6 +92,9 @@ impl World<'_> {
         let (Some(succession), chain) = (&self.plan.succession, &self.cluster.chain) else { return Ok(()) };
         match record {
             Record::Epoch(EpochRecord::Change(change)) => {
+                if succession.by_intents {
+                    self.check_intended(change)?;
+                }
                 self.operators.boundaries.insert(u64::from(change.epoch) - 1, change.boundary_height);
                 let announced = &mut self.operators.announced;
                 if announced.iter().any(|it| it.0 == change.epoch)

@@ -88,6 +88,8 @@ pub(super) struct Succession {
     pub(super) released_stop: bool,
     /// Whether each proposal has a rival, which differs only in its expiry.
     pub(super) has_rivals: bool,
+    /// Whether operators give their validators [intents](crate::intents), and enact by hand only what those cannot.
+    pub(super) by_intents: bool,
     pub(super) haunting: Option<Haunting>,
 }
 
@@ -102,6 +104,7 @@ impl Succession {
             leavers_stop: false,
             released_stop: false,
             has_rivals: false,
+            by_intents: false,
             haunting: None,
         }
     }

@@ -12,6 +12,7 @@ mod fixture;
 mod genesis;
 mod halves;
 mod history;
+mod intents;
 mod later_protocols;
 mod money;
 mod receipts;

@@ -69,7 +69,7 @@ impl Approve {
     }
 }
 
-fn ask() -> Result<()> {
+pub(super) fn ask() -> Result<()> {
     ensure!(io::stdin().is_terminal(), "nothing was signed; if you agree, run this again with --yes");
     note("To sign this, type yes:");
     let mut answer = String::new();

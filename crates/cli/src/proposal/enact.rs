@@ -1,6 +1,5 @@
 //! Summing a proposal's approvals, and seeing it onto the chain.
 
-use std::cmp::Reverse;
 use std::fs;
 use std::path::{Path, PathBuf};
 use std::time::Duration;
@@ -18,7 +17,7 @@ use tokio::time::{Instant, sleep};
 
 use crate::connection::Connection;
 use crate::files;
-use crate::output::{Output, list, percent, spinner};
+use crate::output::{Output, percent, spinner};
 
 /// An approval has about 500 bytes. A folder may hold anything else too.
 const MAX_APPROVAL_BYTES: u64 = 16 << 10;
@@ -208,15 +207,10 @@ fn read_approvals(given: &[PathBuf], out: Output) -> Result<Vec<(PathBuf, Approv
 }
 
 fn standing(which: &str, committee: &Committee, signers: &Signers) -> String {
-    let mut lacking = Vec::from_iter(committee.entries().filter(|&(id, _)| !committee.is_among(id, signers)));
-    lacking.sort_by_key(|&(id, _)| Reverse(committee.stake(id)));
-    let share = |stake| percent(stake, committee.total());
-    let names =
-        lacking.iter().map(|&(id, entry)| format!("{:?} ({})", entry.name, share(committee.stake(id))));
     format!(
         "Of the {which} stake, {} has approved. Missing: {}.",
-        share(committee.stake_of(signers)),
-        list(names, "nobody")
+        percent(committee.stake_of(signers), committee.total()),
+        super::names(committee, committee.by_member().filter(|&id| !committee.is_among(id, signers)))
     )
 }
 

@@ -1,28 +1,43 @@
-//! Changing the committee or a parameter: one operator proposes, each approves, and anyone enacts.
+//! Changing the committee or a parameter: each operator tells its validator, or else one proposes, each approves, and anyone enacts.
 
 mod approve;
 mod consent;
 mod enact;
 mod history;
 mod indexes;
+mod intend;
 mod propose;
 mod summary;
 mod upgraded;
 
+use std::cmp::Reverse;
 use std::collections::HashMap;
 use std::path::Path;
 
 use anyhow::{Result, ensure};
-use tidewater_chain::{Chain, Epoch, Preview, Proposal};
+use tidewater_chain::{Chain, Committee, Epoch, Preview, Proposal, ValidatorId};
 
 pub(crate) use self::approve::Approve;
 pub(crate) use self::consent::Consent;
 pub(crate) use self::enact::Enact;
+pub(crate) use self::intend::{Intend, ListIntents, Withdraw, describe as describe_intent};
 pub(crate) use self::propose::Propose;
+use crate::output::{list, percent};
 use crate::{files, keys};
 
 fn read(path: &Path) -> Result<Proposal> {
     files::read_json(path, "a proposal")
+}
+
+/// Some `members` with their shares, the largest first.
+fn names(committee: &Committee, members: impl Iterator<Item = ValidatorId>) -> String {
+    let mut members =
+        Vec::from_iter(members.filter_map(|id| Some((committee.stake(id), committee.entry(id)?))));
+    members.sort_by_key(|&(stake, _)| Reverse(stake));
+    let name = |(stake, entry): (_, &tidewater_chain::Entry)| {
+        format!("{:?} ({})", entry.name, percent(stake, committee.total()))
+    };
+    list(members.into_iter().map(name), "nobody")
 }
 
 /// What `proposal` would lead to.

@@ -5,7 +5,8 @@ use std::time::Duration;
 
 use anyhow::{Context, Result, bail, ensure};
 use tidewater_chain::{
-    Change, Committee, Entry, Epoch, Height, Member, MemberNumber, PROTOCOL, Parameter, Proposal, Stake,
+    Chain, Change, Committee, Entry, Epoch, Height, Member, MemberNumber, PROTOCOL, Parameter, Proposal,
+    Stake,
 };
 
 use super::summary::Summary;
@@ -30,6 +31,15 @@ const LIFETIME: Duration = Duration::from_secs(7 * 86_400);
   tidewater propose --slot-ms 200 > proposal.json
   tidewater propose --protocol 3 > proposal.json")]
 pub(crate) struct Propose {
+    #[command(flatten)]
+    connection: Connection,
+    #[command(flatten)]
+    changes: Changes,
+}
+
+/// What is to change, and by when.
+#[derive(clap::Args)]
+pub(super) struct Changes {
     /// Admit a validator: the entry that it has published, and its stake
     #[arg(long, value_name = "ENTRY=STAKE", value_parser = parse_member, num_args = 1..)]
     admit: Vec<(PathBuf, Stake)>,
@@ -59,9 +69,7 @@ pub(crate) struct Propose {
     history_root: bool,
     /// The last height at which it can be enacted [default: a week's blocks from now]
     #[arg(long, value_name = "HEIGHT")]
-    expires: Option<Height>,
-    #[command(flatten)]
-    connection: Connection,
+    pub(super) expires: Option<Height>,
     #[command(flatten)]
     rules: Rules,
     /// Name the issuer, by the file that it has made with `tidewater consent`
@@ -77,20 +85,42 @@ impl Propose {
         let client = self.connection.client()?;
         let height = client.height().await?;
         client.sync_epochs().await?;
-        let (chain, epoch) = (client.chain(), client.chain().latest_epoch());
-        let expires = self.expires.unwrap_or(height + chain.blocks_in(height, LIFETIME));
-        ensure!(expires > height, "the chain is at height {height} already; give a later --expires, or none");
-        let cap = crate::money::default_max_accounts(chain.genesis().accounts.count as usize);
-        let proposal = Proposal { previous: epoch.hash, expires, changes: self.changes(epoch, cap)? };
+        let chain = client.chain();
+        let proposal = self.changes.write(chain, height)?;
         let summary = Summary::new(chain, &proposal, &super::preview(chain, &proposal)?);
         if !out.json {
             note(&format!("{summary}\nSend it to every operator, present and new, for `tidewater approve`."));
         }
         print(&serde_json::to_string_pretty(&proposal)?)
     }
+}
 
-    /// `cap` bounds the accounts, if the changes need a bound and name none.
-    fn changes(&self, Epoch { committee, rules, money, .. }: &Epoch, cap: u32) -> Result<Vec<Change>> {
+impl Changes {
+    /// The proposal that follows the latest epoch of a chain that is at `height`.
+    pub(super) fn write(&self, chain: &Chain, height: Height) -> Result<Proposal> {
+        let (epoch, expires) = (chain.latest_epoch(), self.expiry(chain, height)?);
+        Ok(Proposal {
+            previous: epoch.hash,
+            expires,
+            changes: self.with_protocol(epoch, self.named(chain)?)?,
+        })
+    }
+
+    pub(super) fn expiry(&self, chain: &Chain, height: Height) -> Result<Height> {
+        let expires = self.expires.unwrap_or(height + chain.blocks_in(height, LIFETIME));
+        ensure!(expires > height, "the chain is at height {height} already; give a later --expires, or none");
+        Ok(expires)
+    }
+
+    pub(super) fn is_empty(&self, chain: &Chain) -> Result<bool> {
+        Ok(self.protocol.is_none() && !self.history_root && self.named(chain)?.is_empty())
+    }
+
+    /// All but the protocol.
+    fn named(&self, chain: &Chain) -> Result<Vec<Change>> {
+        let Epoch { committee, rules, money, .. } = chain.latest_epoch();
+        // This bounds the accounts, if the changes need a bound and name none.
+        let cap = crate::money::default_max_accounts(chain.genesis().accounts.count as usize);
         let mut changes = Vec::new();
         for (path, stake) in &self.admit {
             changes.push(Change::Admit(Member { stake: *stake, entry: read_entry(path)? }));
@@ -112,6 +142,10 @@ impl Propose {
         let needs_cap = money.max_accounts.is_none() && (issuer.is_some() || self.least_balance.is_some());
         changes.extend(self.rules.settings(issuer, needs_cap.then_some(cap))?.into_iter().map(Change::Set));
         changes.extend(self.least_balance.map(Parameter::LeastBalance).map(Change::Set));
+        Ok(changes)
+    }
+
+    fn with_protocol(&self, Epoch { rules, .. }: &Epoch, mut changes: Vec<Change>) -> Result<Vec<Change>> {
         if self.history_root {
             ensure!(
                 rules.commits_to_history(),

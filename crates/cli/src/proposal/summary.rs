@@ -57,14 +57,25 @@ impl Summary {
     }
 }
 
+impl Summary {
+    /// The same for an intent, which is not tied to one epoch.
+    pub(super) fn of_intent(&self, id: &str) -> String {
+        let Self { chain, expires, .. } = self;
+        format!("Intent {id}\nOn the chain {chain:?}, once, and by height {expires}:\n{}", self.effects())
+    }
+
+    fn effects(&self) -> String {
+        let changes = self.changes.iter().map(|change| format!("  {change}"));
+        Vec::from_iter(changes.chain([self.outcome.clone()]).chain(self.warnings.clone())).join("\n")
+    }
+}
+
 impl fmt::Display for Summary {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
-        let Self { proposal, chain, epoch, expires, outcome, .. } = self;
+        let Self { proposal, chain, epoch, expires, .. } = self;
         writeln!(f, "Proposal {proposal}")?;
         writeln!(f, "It begins epoch {epoch} of the chain {chain:?}, if it is enacted by height {expires}:")?;
-        self.changes.iter().try_for_each(|change| writeln!(f, "  {change}"))?;
-        f.write_str(outcome)?;
-        self.warnings.iter().try_for_each(|warning| write!(f, "\n{warning}"))
+        f.write_str(&self.effects())
     }
 }
 

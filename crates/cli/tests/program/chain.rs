@@ -65,7 +65,9 @@ impl Chain {
         folder.validator_key(&key);
         let entry = folder.ok(&format!("entry --key {key} --name {name} --address 127.0.0.1:{port}"));
         folder.write(&format!("{id}.json"), entry);
-        let config = folder.ok("config").replace(":8700", &format!(":{port}"));
+        // A chain that a test begins on an older protocol stays on it.
+        let config =
+            folder.ok("config").replace(":8700", &format!(":{port}")).replace("# withhold_", "withhold_");
         folder.write(&format!("v{id}/validator.toml"), config);
     }
 

@@ -339,6 +339,7 @@ async fn status(State(conduct): State<Conduct>) -> Json<Status> {
         stall: None,
         lacks_history: false,
         resuming_stake: 0,
+        intents: Vec::new(),
         lacks_log: false,
         lacks_trusted_epoch: false,
         awaited_epoch: None,

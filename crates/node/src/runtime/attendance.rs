@@ -137,7 +137,7 @@ impl Attendance {
             let (address, link_version) =
                 (addresses.get(&id).map(ToString::to_string), versions.get(&id).copied());
             let last_vote_ms = voted_at.map(|at| at.elapsed().as_millis() as u64);
-            (id, Seen { address, link_version, last_vote_ms, slots_led, slots_missed })
+            (id, Seen { address, link_version, last_vote_ms, slots_led, slots_missed, ..Seen::default() })
         };
         (0..).zip(records).map(describe).collect()
     }

@@ -56,6 +56,7 @@ pub(super) fn describe(
             first_round: stall.first_round.into_iter().map(tally).collect(),
         }),
         lacks_history: status.lacks_history,
+        intents: Vec::new(),
         lacks_log: status.lacks_log,
         lacks_trusted_epoch: status.lacks_trusted_epoch,
         awaited_epoch: status.awaited_epoch,

@@ -14,7 +14,7 @@ use prometheus_client::metrics::family::Family;
 use prometheus_client::metrics::gauge::{ConstGauge, Gauge};
 use prometheus_client::metrics::histogram::Histogram;
 use prometheus_client::registry::{Metric, Registry};
-use tidewater_api::{Lacking, Membership, Phase, Status};
+use tidewater_api::{IntentStage, IntentStatus, Lacking, Membership, Phase, Status};
 use tidewater_chain::Header;
 use tidewater_net::{Priority, Stats, Survey, Traffic};
 use tidewater_validator as validator;
@@ -282,6 +282,27 @@ impl Scrape {
             status.banned_by_stake as f64,
         );
         self.gauge("stalled", "1 while a slot gets no certificate", status.stall.is_some().into());
+        self.intents(&status.intents);
+    }
+
+    fn intents(&mut self, intents: &[IntentStatus]) {
+        let (lapsed, open): (Vec<_>, Vec<_>) = intents.iter().partition(|it| it.stage == IntentStage::Lapsed);
+        let own = lapsed.iter().filter(|it| it.own).count();
+        self.gauge("lapsed_intents", "Intents of its operator's that will not be signed", own as f64);
+        let mut by_intent = |name, help, value: fn(&IntentStatus) -> f64| {
+            let family = Family::<[(&str, String); 1], Gauge<f64, AtomicU64>>::default();
+            for intent in &open {
+                family.get_or_create(&[("intent", intent.id.clone())]).set(value(intent));
+            }
+            self.0.register(name, help, family);
+        };
+        by_intent("intent_stake_ratio", "The share of the stake that intends a change", |it| {
+            it.stake as f64 / it.total_stake as f64
+        });
+        by_intent("intent_missing_validators", "Validators not known to intend it", |it| {
+            it.missing.len() as f64
+        });
+        by_intent("intent_own", "1 if this validator intends it too", |it| it.own.into());
     }
 
     /// An estimate that cannot be made yet is not a number.

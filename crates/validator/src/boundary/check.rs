@@ -1,10 +1,12 @@
 //! The checks of proposals and proofs, which take pairings and so are jobs.
 
+use std::collections::BTreeSet;
 use std::sync::Arc;
 
 use tidewater_chain::{
-    ApprovedProposal, Chain, Domain, EndProof, Epoch, EpochChange, EpochChangeProof, EpochError, EpochNumber,
-    Hash, PROTOCOL, Parameter, Proposal, ProposalError, ValidatorId, Verifier, proves_some_change,
+    Approval, ApprovalTally, ApprovedProposal, Chain, Change, Domain, EndProof, Epoch, EpochChange,
+    EpochChangeProof, EpochError, EpochNumber, Hash, PROTOCOL, Parameter, Proposal, ProposalError,
+    ValidatorId, Verifier, proves_some_change,
 };
 
 use super::Document;
@@ -21,6 +23,7 @@ pub(super) enum Task {
     Posted(Box<ApprovedProposal>),
     Fetched(Document, Vec<u8>),
     End(Box<EndProof>),
+    Sum(Box<Proposal>, Vec<Approval>),
 }
 
 /// What came of an [`EpochCheck`].
@@ -37,6 +40,10 @@ pub(super) enum Finding {
     Epoch(Box<Epoch>),
     /// Nothing, if it is forged.
     End(Option<Box<EndProof>>),
+    /// The changes of the intent with this id, or none if they are of a later protocol.
+    Intent(Hash, Vec<Change>),
+    /// What the approvals of the proposal with this hash come to, and who has forged theirs.
+    Sum(Hash, Option<Arc<ApprovedProposal>>, Vec<ValidatorId>),
     Forged,
     /// The change with this hash is of a later protocol. It may never become final.
     NewChange(Hash),
@@ -47,6 +54,11 @@ pub(super) enum Finding {
 }
 
 impl EpochCheck {
+    /// Whether it sums approvals. No block waits for that, and forgers can make it take seconds.
+    pub(crate) fn is_sum(&self) -> bool {
+        matches!(self.task, Task::Sum(..))
+    }
+
     pub(crate) fn run(self, verifier: &dyn Verifier) -> EpochChecked {
         let finding = match self.task {
             Task::Posted(approved) => check_proposal(verifier.chain(), *approved),
@@ -54,6 +66,7 @@ impl EpochCheck {
                 check_document(verifier, document, &bytes).unwrap_or(Finding::Forged)
             }
             Task::End(proof) => Finding::End(proof.verify_signed(verifier).is_ok().then_some(proof)),
+            Task::Sum(proposal, approvals) => sum(verifier.chain(), &proposal, &approvals),
         };
         EpochChecked { from: self.from, finding }
     }
@@ -73,6 +86,8 @@ fn check_document(verifier: &dyn Verifier, document: Document, bytes: &[u8]) -> 
             let Some(approved) = readable else { return Some(Finding::Unusable) };
             (approved.proposal.hash(&chain.id()) == hash).then(|| check_proposal(chain, approved))?
         }
+        Document::Intent(id) => (Hash::of(&[bytes]) == id)
+            .then(|| Finding::Intent(id, borsh::from_slice(bytes).unwrap_or_default()))?,
         Document::Change(hash) => {
             (Hash::of(&[&Domain::Epoch.message(&chain.id(), &()), bytes]) == hash).then_some(())?;
             let readable =
@@ -111,6 +126,18 @@ fn check_proposal(chain: &Chain, approved: ApprovedProposal) -> Finding {
         Ok(_) => Finding::Proposal(Arc::new(approved)),
         Err(error) => refusal(&error),
     }
+}
+
+fn sum(chain: &Chain, proposal: &Proposal, approvals: &[Approval]) -> Finding {
+    let hash = proposal.hash(&chain.id());
+    let Ok(ApprovalTally { preview, present, approved, .. }) = ApprovalTally::new(chain, proposal, approvals)
+    else {
+        return Finding::Sum(hash, None, Vec::new());
+    };
+    let keys = BTreeSet::from_iter(approvals.iter().map(|it| it.vote_key));
+    let senders = preview.present.entries().filter(|(_, entry)| keys.contains(&entry.vote_key));
+    let forgers = senders.map(|it| it.0).filter(|&id| !preview.present.is_among(id, &present));
+    Finding::Sum(hash, approved.ok().map(Arc::new), forgers.collect())
 }
 
 fn refusal(error: &ProposalError) -> Finding {

@@ -1,7 +1,7 @@
 //! What validators say to each other about epochs.
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use tidewater_chain::{EndProof, EpochNumber, Hash, Height, HistoryPeaks, read_short_bytes};
+use tidewater_chain::{EndProof, EpochNumber, Hash, Height, HistoryPeaks, VoteSignature, read_short_bytes};
 
 /// Names something that may be longer than a datagram.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord, BorshSerialize, BorshDeserialize)]
@@ -12,9 +12,11 @@ pub enum Document {
     Change(Hash),
     /// The proof of the change that begins this epoch.
     Proof(EpochNumber),
+    /// The changes of the intent with this id.
+    Intent(Hash),
 }
 
-/// One datagram. Before protocol 3, none is sent on a chain that has had no proposal, but in answer to a lie.
+/// One datagram. Before protocol 3, none is sent on a chain that has had no proposal and no intent, but in answer to a lie.
 #[derive(Debug, Clone, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub enum EpochMessage {
     /// How far the sender has come. One who is further answers with what it lacks.
@@ -53,4 +55,20 @@ pub enum EpochMessage {
     WantPeaks(Height),
     /// The answer, from one who has them.
     Peaks(HistoryPeaks),
+    /// All that the sender's operator intends. It binds nobody, and is never answered.
+    Intents {
+        /// The latest epoch that the sender knows of.
+        epoch: EpochNumber,
+        /// Their ids.
+        intents: Vec<Hash>,
+        /// Whether the sender can work out the root of history.
+        has_history: bool,
+    },
+    /// The sender's approval, for the receiver to sum.
+    Approval {
+        /// The hash of the proposal that an intent now comes to.
+        proposal: Hash,
+        /// Its signature.
+        signature: Box<VoteSignature>,
+    },
 }

@@ -2,6 +2,7 @@
 
 mod check;
 mod download;
+mod intents;
 mod lineage;
 mod message;
 mod peaks;
@@ -19,6 +20,8 @@ use tidewater_rotor::Budget;
 pub use self::check::{EpochCheck, EpochChecked};
 use self::check::{Finding, Task};
 use self::download::Downloads;
+use self::intents::Intents;
+pub use self::intents::{IntentStage, IntentStanding, Wishes};
 use self::lineage::Lineage;
 pub use self::message::{Document, EpochMessage};
 use self::peaks::PeaksQuery;
@@ -44,6 +47,8 @@ pub(crate) enum Output {
     End(Box<EndProof>),
     /// This peer sent something forged.
     Forger(ValidatorId),
+    /// These have.
+    Forgers(Vec<ValidatorId>),
     Halt(Halt),
 }
 
@@ -65,6 +70,7 @@ pub(crate) struct Boundary {
     /// If there is a trusted hash.
     lineage: Option<Lineage>,
     downloads: Downloads,
+    intents: Intents,
     peaks: Option<PeaksQuery>,
     to_one: Budget,
     to_all: Budget,
@@ -80,10 +86,15 @@ impl Boundary {
             logged: EpochRecord::latest_proven(log),
             lineage: trusted.map(Lineage::of),
             downloads: Downloads::default(),
+            intents: Intents::default(),
             peaks: None,
             to_one: Budget::new(TO_ONE_PER_S),
             to_all: Budget::new(TO_ALL_PER_S),
         }
+    }
+
+    pub(crate) fn intents(&self) -> Vec<IntentStanding> {
+        self.intents.standings()
     }
 
     /// What we would announce as leader, in a child of `parent`.
@@ -122,6 +133,19 @@ impl Boundary {
     /// Our operator's proposal takes the place of any other.
     pub(crate) fn on_posted(&mut self, cx: &mut Context, approved: Box<ApprovedProposal>) {
         check(cx, cx.me, Task::Posted(approved));
+    }
+
+    pub(crate) fn on_wishes(&mut self, wishes: Wishes) {
+        self.intents.on_wishes(wishes);
+    }
+
+    pub(crate) fn on_restart(&mut self, peer: ValidatorId) {
+        self.intents.on_restart(peer);
+    }
+
+    /// To be called on every tick.
+    pub(crate) fn pursue_intents(&mut self, cx: &mut Context, view: View, is_voting: bool) {
+        self.intents.tick(cx, view, &mut self.downloads, (is_voting, self.proposal.is_some()));
     }
 
     /// `peer` has said something of another `epoch` than the `active` one.
@@ -199,6 +223,12 @@ impl Boundary {
             EpochMessage::Offer(hash) if self.proposal.is_none() && ours == known => {
                 self.downloads.begin(cx, Document::Proposal(hash), from);
             }
+            EpochMessage::Intents { epoch, intents, has_history } => {
+                self.intents.on_word(cx, from, epoch, intents, has_history);
+            }
+            EpochMessage::Approval { proposal, signature } => {
+                self.intents.on_approval(from, proposal, *signature)
+            }
             EpochMessage::WantPeaks(height) if self.may_send(cx.now, from) => {
                 let answer = view.blocks.executor.history.peaks_at(height).map(EpochMessage::Peaks);
                 self.send(cx, from, Vec::from_iter(answer.map(Message::Epoch)), HINT_COST);
@@ -224,11 +254,15 @@ impl Boundary {
         let EpochChecked { from, finding } = checked;
         match finding {
             Finding::Proposal(approved) if from == cx.me || self.proposal.is_none() => {
-                let hash = approved.proposal.hash(&cx.chain.id());
-                // Anyone can post an approved proposal again and again, which must not put off its announcement.
-                let (since, next_offer) =
-                    self.proposal.as_ref().map_or((cx.now, cx.now), |it| (it.since, it.next_offer));
-                self.proposal = Some(Held { approved, hash, since, next_offer });
+                self.hold(cx, approved)
+            }
+            Finding::Intent(id, changes) => self.intents.on_changes(cx, id, changes),
+            Finding::Sum(proposal, approved, forgers) => {
+                self.intents.on_summed(cx.now, proposal, &forgers);
+                if let Some(approved) = approved.filter(|_| self.proposal.is_none()) {
+                    self.hold(cx, approved);
+                }
+                return Some(Output::Forgers(forgers));
             }
             Finding::Change(change) => return Some(Output::Change(change)),
             Finding::Epoch(epoch)
@@ -269,6 +303,14 @@ impl Boundary {
             | Finding::Unusable => {}
         }
         None
+    }
+
+    fn hold(&mut self, cx: &Context, approved: Arc<ApprovedProposal>) {
+        let hash = approved.proposal.hash(&cx.chain.id());
+        // Anyone can post an approved proposal again and again, which must not put off its announcement.
+        let (since, next_offer) =
+            self.proposal.as_ref().map_or((cx.now, cx.now), |it| (it.since, it.next_offer));
+        self.proposal = Some(Held { approved, hash, since, next_offer });
     }
 
     /// Logs the epochs that the chain has learnt of, by whatever way, and says whether there were any.
@@ -349,6 +391,7 @@ impl Boundary {
                 view.blocks.held().announcements.awaited().any(|it| it.register == hash)
             }
             Document::Proof(number) => number > active(view),
+            Document::Intent(id) => self.intents.lacks(&id),
         });
     }
 
@@ -397,6 +440,7 @@ impl Boundary {
             Document::Proof(number) => {
                 cx.chain.epoch(number.into()).and_then(|it| it.proof.as_ref()).map(borsh::to_vec)
             }
+            Document::Intent(id) => self.intents.changes(&id).map(borsh::to_vec),
         };
         let bytes = bytes.and_then(Result::ok).unwrap_or_default();
         // Encoding a long document for the sake of its last part must not be free.

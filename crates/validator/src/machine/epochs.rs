@@ -101,6 +101,11 @@ impl Validator {
         self.cx.tuning.pace(&self.cx.chain, self.peers.committee(), self.cx.me)
     }
 
+    /// Its operator's intents, and those of a fifth of the stake, with who is missing from each.
+    pub fn intents(&self) -> Vec<crate::IntentStanding> {
+        self.boundary.intents()
+    }
+
     /// Whether our keys have left the committee for good. It then only learns of epochs, and tells sleepers of them.
     pub fn is_retired(&self) -> bool {
         self.crossing.is_retired
@@ -112,6 +117,8 @@ impl Validator {
             self.lifecycle.on_status(from, known, hash);
         } else if let Message::Welcome(welcome) = &message {
             self.lifecycle.on_any_welcome(from, welcome);
+        } else if matches!(&message, Message::Hello(it) if !it.is_for_barrier()) {
+            self.boundary.on_restart(from);
         }
         if self.lifecycle.shuns(&self.cx, &message) {
             return;
@@ -259,6 +266,7 @@ impl Validator {
                 self.activate(proof.boundary, Some(proof))
             }
             Some(Output::Forger(peer)) => self.peers.ban(&mut self.cx, peer),
+            Some(Output::Forgers(peers)) => peers.into_iter().for_each(|it| self.peers.ban(&mut self.cx, it)),
             Some(Output::Halt(halt)) => return self.halt(halt),
             Some(Output::End(_)) | None => {}
         }
@@ -394,6 +402,8 @@ impl Validator {
         }
         self.note_epochs();
         self.boundary.tick(&mut self.cx, view!(self));
+        let is_voting = self.is_voting();
+        self.boundary.pursue_intents(&mut self.cx, view!(self), is_voting);
         self.boundary.seek_peaks(
             &mut self.cx,
             view!(self),

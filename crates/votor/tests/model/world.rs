@@ -148,6 +148,10 @@ impl Signer for Trusting {
         unreachable!("Votor signs only votes")
     }
 
+    fn approve(&self, _: &tidewater_chain::Hash, _: &tidewater_chain::Proposal) -> tidewater_chain::Approval {
+        unreachable!("Votor signs only votes")
+    }
+
     fn sign_slice(&self, _: SliceHeader) -> SignedSlice {
         unreachable!("Votor signs only votes")
     }

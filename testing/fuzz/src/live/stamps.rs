@@ -4,8 +4,8 @@ use std::sync::LazyLock;
 
 use tidewater_chain::testing::TestChain;
 use tidewater_chain::{
-    Aggregate, BlockId, Chain, Hash, Seal, Signature, SignedSlice, SignedVote, Signer, SliceHeader, Slot,
-    Transfer, ValidatorId, Verifier, Vote, VoteSignature, Window,
+    Aggregate, Approval, BlockId, Chain, Hash, Proposal, Seal, Signature, SignedSlice, SignedVote, Signer,
+    SliceHeader, Slot, Transfer, ValidatorId, Verifier, Vote, VoteSignature, Window,
 };
 
 /// The validator that the script plays. It has just under a fifth of the stake.
@@ -54,6 +54,11 @@ impl Signer for Stamp {
 
     fn attest(&self, _: Slot, digest: &Hash) -> VoteSignature {
         VoteSignature(write(mark(self.0, digest)))
+    }
+
+    /// Approvals are rare, and are checked with real keys.
+    fn approve(&self, chain_id: &Hash, proposal: &Proposal) -> Approval {
+        Approval::new(chain_id, proposal, &tidewater_chain::testing::validator_keys(self.0))
     }
 
     fn sign_slice(&self, header: SliceHeader) -> SignedSlice {

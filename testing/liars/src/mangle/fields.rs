@@ -411,6 +411,11 @@ impl Mangle for EpochMessage {
             Self::Offer(hash) => hash.mangle(dice),
             Self::Want { document, from } => one_of!(dice; document, from),
             Self::WantPeaks(height) => height.mangle(dice),
+            Self::Intents { epoch, intents, has_history } => one_of!(dice; epoch, intents, has_history),
+            Self::Approval { proposal, signature } => match dice.one_in(2) {
+                true => proposal.mangle(dice),
+                false => mangle_bytes(signature, dice),
+            },
             Self::Peaks(it) => mangle_bytes(it, dice),
             Self::Part { document, index, parts, bytes } => one_of!(dice; document, index, parts, bytes),
         }

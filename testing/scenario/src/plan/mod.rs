@@ -228,6 +228,7 @@ impl Plan {
             sources: self.introducers(id).into_iter().map(|id| self.url(id)).collect(),
             trusted_hash: None,
             link_versions: None,
+            withhold_upgrade: self.scenario.protocol < tidewater_chain::PROTOCOL,
             api: bind,
             workers: self.scenario.workers,
             retain_blocks,

@@ -27,6 +27,17 @@ pub(super) fn draw(seed: u64, rng: &mut impl Rng) -> Plan {
     draw_for(seed, succession, rng)
 }
 
+pub(super) fn draw_with_intents(seed: u64, rng: &mut impl Rng) -> Plan {
+    let (mut plan, upgrades) = (draw(seed, rng), rng.random_ratio(1, 4));
+    let succession = plan.succession.as_mut().expect("the committee changes");
+    (succession.by_intents, succession.has_rivals) = (true, false);
+    if upgrades {
+        succession.changes.insert(0, Vec::new());
+        plan.upgrades_to = 3;
+    }
+    plan
+}
+
 /// Those that stay under a fifth of every committee.
 pub(super) fn small_validators(succession: &Succession) -> Vec<ValidatorId> {
     let epochs = succession.stakes();

@@ -82,6 +82,9 @@ const SHIRK_SEEDS: Range<u64> = 57_000_000..58_000_000;
 /// As [`MONEY_SEEDS`] on protocol 3, or with an upgrade to it. In these alone there is a guardian, and transfers have nonces.
 pub(crate) const GUARDIAN_SEEDS: Range<u64> = 78_000_000..79_000_000;
 
+/// As [`EPOCH_SEEDS`], but operators give their validators intents. In a quarter, the first change is the upgrade to protocol 3.
+pub(crate) const INTENT_SEEDS: Range<u64> = 79_000_000..80_000_000;
+
 /// Each of these has the plan of the seed that is this range's start lower, on protocol 3. If its committee changes, half
 /// begin on that seed's protocol, and upgrade.
 pub(crate) const PROTOCOL_3_SEEDS: Range<u64> = 3_000_000_000..4_000_000_000;
@@ -111,6 +114,8 @@ impl Plan {
             return Self { seed, ..plan };
         } else if EPOCH_SEEDS.contains(&seed) {
             return epochs::draw(seed, &mut seed::rng(seed, "epochs", 0));
+        } else if INTENT_SEEDS.contains(&seed) {
+            return epochs::draw_with_intents(seed, &mut seed::rng(seed, "intents", 0));
         } else if HAUNTED_SEEDS.contains(&seed) {
             return haunting::draw(seed, &mut seed::rng(seed, "haunting", 0));
         } else if UPHEAVAL_SEEDS.contains(&seed) {

@@ -5,6 +5,7 @@ mod changes;
 mod faults;
 mod history;
 mod identities;
+mod intents;
 mod leavers;
 mod operators;
 mod readers;

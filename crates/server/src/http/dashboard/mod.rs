@@ -8,7 +8,7 @@ const SCRIPT: &str = "text/javascript; charset=utf-8";
 /// Strangers choose validators' names. Should one ever be taken for markup, it can run nothing and load nothing.
 const POLICY: &str = "default-src 'self'; base-uri 'none'; form-action 'none'; frame-ancestors 'none'";
 
-const FILES: [(&str, &str, &str); 11] = [
+const FILES: [(&str, &str, &str); 12] = [
     ("/", "text/html; charset=utf-8", include_str!("index.html")),
     ("/dashboard/icon.svg", "image/svg+xml", include_str!("icon.svg")),
     ("/dashboard/style.css", "text/css; charset=utf-8", include_str!("style.css")),
@@ -17,6 +17,7 @@ const FILES: [(&str, &str, &str); 11] = [
     ("/dashboard/history.js", SCRIPT, include_str!("history.js")),
     ("/dashboard/slots.js", SCRIPT, include_str!("slots.js")),
     ("/dashboard/status.js", SCRIPT, include_str!("status.js")),
+    ("/dashboard/intents.js", SCRIPT, include_str!("intents.js")),
     ("/dashboard/lookup.js", SCRIPT, include_str!("lookup.js")),
     ("/dashboard/members.js", SCRIPT, include_str!("members.js")),
     ("/dashboard/page.js", SCRIPT, include_str!("page.js")),

@@ -1,5 +1,6 @@
 // Draws `/v1/status`: a verdict in words, the stake that is heard, and who is silent.
 
+import { showIntents } from "./intents.js";
 import { amount, byId, count, duration, element, fill, number, percent, write } from "./page.js";
 
 /** The area that the committee's marks may cover, in square pixels. */
@@ -25,6 +26,7 @@ export function showStatus(status, validators) {
   byId("level").style.width = `${heard}%`;
   byId("level").dataset.tone = heard >= 80 ? "good" : heard >= 60 ? "slow" : "bad";
   showCommittee(status, validators);
+  showIntents(status, validators);
   if (status.money) showMoney(status);
 }
 

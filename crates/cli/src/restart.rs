@@ -1,0 +1,139 @@
+//! Finds a moment at which a validator's restart costs the chain no slot. It asks only what every release since 0.2.0 answers.
+//!
+//! Operators need not agree on turns. A validator goes only just after a window of its own, or in the few windows of each cycle
+//! that its place among the stake gives it. So few go at once, and the next ones see that they are silent.
+
+use std::time::Duration;
+
+use anyhow::{Context, Result, ensure};
+use serde_json::json;
+use tidewater_api::{Phase, Status};
+use tidewater_chain::{Committee, SLOTS_PER_WINDOW, Slot, ValidatorId, Window, quorum};
+use tidewater_client::{Timing, within};
+use tokio::time::{Instant, sleep};
+
+use crate::connection::Connection;
+use crate::output::{Output, percent, time};
+
+/// After a start a validator sits out up to so many slots, in which it may have voted before.
+const SLOTS_SAT_OUT: u64 = 40;
+
+/// All the stake has had a turn after so many windows.
+const CYCLE_WINDOWS: u64 = 128;
+
+/// Wait for a moment at which restarting a validator costs the chain no slot
+///
+/// It ends with 0 when the validator is not about to lead, enough of the others are heard, and it is its turn. So every operator can
+/// run it at the same time. That takes a few minutes, and longer with over a fifth of the stake. It ends at once if the validator
+/// does not vote anyway.
+#[derive(clap::Args)]
+#[command(mut_arg("endpoints", |api| api.help("The validator. Of a list, the first is asked")))]
+#[command(after_help = "Example:\n  tidewater await-restart && systemctl restart tidewater")]
+pub(crate) struct AwaitRestart {
+    /// How long it takes from now until the validator runs again
+    #[arg(long, value_name = "SECONDS", default_value_t = 5, value_parser = clap::value_parser!(u64).range(..=3600))]
+    downtime: u64,
+    /// How much of the stake must be heard besides it, unless all the others are
+    #[arg(long, value_name = "PERCENT", default_value_t = 85, value_parser = clap::value_parser!(u64).range(60..=100))]
+    least_heard: u64,
+    /// Give up after so long
+    #[arg(long, value_name = "SECONDS", default_value_t = 3600)]
+    timeout: u64,
+    #[command(flatten)]
+    connection: Connection,
+}
+
+impl AwaitRestart {
+    pub(crate) async fn run(self, out: Output) -> Result<()> {
+        let (client, node) = (self.connection.client()?, &self.connection.api.endpoints[0]);
+        let (chain, began, mut said) = (client.chain(), Instant::now(), Vec::new());
+        loop {
+            let status = within(Timing::of(chain).request, node.status()).await;
+            let status = status.map_err(|fault| anyhow::anyhow!("{node} {fault}"))?;
+            ensure!(
+                status.chain_id == chain.id(),
+                "{node} is of another chain; name its genesis with --genesis"
+            );
+            let me = status.validator.context("this is a follower, whose restart costs no slot")?;
+            if status.phase != Phase::Voting {
+                return out.show("It does not vote, so a restart costs nothing.", &json!({ "slot": null }));
+            }
+            if status.epoch > chain.latest_epoch().number {
+                client.sync_epochs().await?;
+            }
+            let epoch = chain.epoch_at(status.slot);
+            let away = SLOTS_SAT_OUT + epoch.rules.slots_in(Duration::from_secs(self.downtime));
+            let Some(obstacle) = self.obstacle(&status, &epoch.committee, me, away)? else {
+                let words = format!("Restart it now: it leads none of the next {away} slots.");
+                return out.show(&words, &json!({ "slot": status.finalized_slot }));
+            };
+            let limit = Duration::from_secs(self.timeout);
+            ensure!(
+                began.elapsed() < limit,
+                "no such moment came in {}. Last it was waiting {obstacle}",
+                time(limit)
+            );
+            if !said.contains(&obstacle) {
+                out.waiting(&format!("Waiting {obstacle}."));
+                said.push(obstacle);
+            }
+            sleep(epoch.rules.slot_time() / 2).await;
+        }
+    }
+
+    /// What it must wait for before it can be `away` for so many slots.
+    fn obstacle(
+        &self,
+        status: &Status,
+        committee: &Committee,
+        me: ValidatorId,
+        away: u64,
+    ) -> Result<Option<String>> {
+        let (own, total) = (committee.stake(me), committee.total());
+        ensure!(
+            committee.reaches(total - own, quorum::CERTIFICATE),
+            "it has {} of the stake, so the chain stands whenever it is down",
+            percent(own, total)
+        );
+        let others = status.heard_stake.saturating_sub(own);
+        Ok(if status.stall.is_some() {
+            Some("for the chain to move".into())
+        } else if status.boundary_height.is_some_and(|last| last <= status.height + away) {
+            Some("for the next epoch to begin".into())
+        } else if !status.silent.is_empty() && !committee.reaches(others, self.least_heard) {
+            Some(format!("until {}% of the stake is heard besides it (--least-heard)", self.least_heard))
+        } else {
+            (!is_turn(committee, me, status.finalized_slot, away)).then(|| "for its turn".into())
+        })
+    }
+}
+
+/// Whether `me` may go when `slot` is the last that is final.
+fn is_turn(committee: &Committee, me: ValidatorId, slot: Slot, away: u64) -> bool {
+    let before: u128 =
+        committee.ids().take_while(|&id| id != me).map(|id| u128::from(committee.stake(id))).sum();
+    let place = (before * u128::from(CYCLE_WINDOWS) / u128::from(committee.total())) as u64;
+    // Its last block is final, so nobody needs its pieces any more.
+    let has_just_led = committee.leader(slot.saturating_sub(SLOTS_PER_WINDOW - 1)) == me;
+    (has_just_led || Window::of(slot).0 % CYCLE_WINDOWS == place)
+        && (slot + 1..=slot + away).all(|slot| committee.leader(slot) != me)
+}
+
+#[test]
+fn every_validator_gets_turns_in_which_it_leads_nothing_and_few_have_one_at_once() {
+    let uneven = Vec::from_iter((1..=1_200).map(|rank| (1e4 / f64::from(rank).sqrt()) as u64));
+    for (stakes, most_percent) in [(vec![1; 4], 25), (vec![1; 100], 3), (uneven, 4)] {
+        let test = tidewater_chain::testing::TestChain::new(&stakes);
+        let (committee, mut have_gone) = (test.chain.genesis_committee(), std::collections::BTreeSet::new());
+        // An hour, looked at once in each window.
+        for slot in (0..2_250).map(|window| Window(window).last()) {
+            let going =
+                committee.ids().filter(|id| !have_gone.contains(id) && is_turn(committee, *id, slot, 52));
+            let going = Vec::from_iter(going);
+            assert!((slot + 1..=slot + 52).all(|slot| !going.contains(&committee.leader(slot))));
+            assert!(!committee.exceeds(going.iter().map(|&id| committee.stake(id)).sum(), most_percent));
+            have_gone.extend(going);
+        }
+        assert_eq!(have_gone.len(), stakes.len());
+    }
+}

@@ -1,0 +1,72 @@
+//! Answers what the operator asks about intents, over its local channel.
+
+use anyhow::{Context, Result, ensure};
+use serde::{Deserialize, Serialize};
+use tidewater_api::IntentStatus;
+use tidewater_chain::{EpochChangeProof, Hash, Height, Intent, IntentError, MAX_INTENTS};
+use tidewater_validator::{IntentStanding, Validator};
+
+use crate::intents::describe;
+use crate::runtime::Handle;
+
+/// What a validator tells its operator of intents.
+#[derive(Debug, Serialize, Deserialize)]
+pub struct IntentBook {
+    /// Its last final block's height.
+    pub height: Height,
+    /// The changes that it knows to be final.
+    pub epochs: Vec<EpochChangeProof>,
+    /// What its operator has given it.
+    pub given: Vec<Intent>,
+    /// How those stand, and those of the build and of other members.
+    pub standings: Vec<(Intent, IntentStatus)>,
+}
+
+pub(crate) async fn book(node: &Handle) -> Result<IntentBook> {
+    let (height, standings) = look(node).await?;
+    let epochs = node.chain.epochs().filter_map(|it| it.proof.as_deref().cloned()).collect();
+    let standings = standings.into_iter().map(|it| ((*it.intent).clone(), describe(&node.chain, it)));
+    let given = node.intents.given();
+    Ok(IntentBook { height, epochs, given, standings: standings.collect() })
+}
+
+/// It takes the place of the same from before. Those that have ended for good make room.
+pub(crate) async fn take(node: &Handle, intent: Intent) -> Result<()> {
+    let (chain, (height, _)) = (&node.chain, look(node).await?);
+    ensure!(
+        chain.latest_epoch().committee.contains(node.me),
+        "this validator is no member, so it has no say"
+    );
+    intent.proposal(chain, height)?;
+    node.intents.change(|intents| {
+        let is_open =
+            |it: &Intent| matches!(it.proposal(chain, height), Ok(_) | Err(IntentError::UnknownEpoch));
+        intents.retain(|it| it.changes != intent.changes && is_open(it));
+        ensure!(
+            intents.len() < MAX_INTENTS,
+            "a validator holds {MAX_INTENTS} intents at most; take one back with `tidewater withdraw`"
+        );
+        intents.push(intent);
+        Ok(())
+    })?;
+    node.tell_wishes();
+    Ok(())
+}
+
+pub(crate) async fn withdraw(node: &Handle, id: Hash) -> Result<Height> {
+    node.intents.change(|intents| {
+        intents.retain(|it| it.id() != id);
+        Ok(())
+    })?;
+    // The machine has the news before it is asked, so it has signed nothing that holds for longer.
+    node.tell_wishes();
+    let status = node.ask(Validator::status).await.ok().context("the validator is overloaded")?;
+    let last = Intent::lease_at(status.tip.height);
+    // Before a restart it may have been a few blocks further.
+    Ok(if status.serving { last } else { Intent::lease_at(last) })
+}
+
+async fn look(node: &Handle) -> Result<(Height, Vec<IntentStanding>)> {
+    let asked = node.ask(|validator, _| (validator.ledger().tip().height, validator.intents()));
+    asked.await.ok().context("the validator is overloaded; run this again")
+}
