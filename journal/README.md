@@ -211,6 +211,8 @@ A page called *attacked* tells of an attempt to break a design, and is listed af
 - [The ledger: cache misses and pauses](ledger.md): executing on the thread that votes
 - [The flat ledger, without an undo](flat-ledger.md): rows, tables of one cache line, and why rival blocks keep tables of their own
 - [Snapshots that follow what changed](snapshots-that-follow-changes.md): no copy, no lock, anchored pages, and 200 million accounts
+- [Joining 200 million accounts](joining-a-nation.md): loans, a leap in place, and the first snapshot
+- [Closing the books](closing-the-books.md): a snapshot as a file, and why it cannot be renewed
 - [The flat ledger and its snapshots, attacked](flat-ledger-attacked.md): an independent model of every root, beside 0.3.0 and across the upgrade
 - [Dust: bounding the accounts](dust.md): the least balance
 - [The log: a short sync before each vote](log.md): what a vote waits for
@@ -729,3 +731,4 @@ The first 47 are numbered by their harm, worst first. Those that are still open 
 - [702. Those who came back could not gain on the chain](bugs/bug-702-too-small-a-share-to-gain.md)
 - [703. Validators that said they trailed switched off the checks of time](bugs/bug-703-trailing-excused-everybody.md)
 - [740. A leader with a backlog did nothing else until its block was full](bugs/bug-740-a-backlog-holds-up-the-leader.md)
+- [760. An empty disk could not join a chain of 200 million accounts](bugs/bug-760-too-large-to-join.md)

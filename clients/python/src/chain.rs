@@ -7,6 +7,7 @@ use pyo3::prelude::*;
 use tidewater_chain::{self as chain, AccountKey, AsOf, BalanceProof, Genesis, Hash, Height, Signature};
 use tidewater_client::{CachingVerifier, Epochs, message_to_sign};
 
+use crate::books::Books;
 use crate::errors::{invalid, not_proven, of_proof};
 use crate::values::{self, Payment, Receipt, Transfer, without_mark};
 
@@ -93,6 +94,20 @@ impl Chain {
             py.detach(|| proof.verify(&address, &AsOf::latest(&self.verifier))).map_err(of_proof)?,
             proof.snapshot.height(),
         ))
+    }
+
+    /// Checks all of a file from `Client.save_snapshot`, and gives the supply and the balances of `addresses` at its one height.
+    #[pyo3(signature = (path, addresses = Vec::new(), *, not_before = 0))]
+    #[pyo3(text_signature = "($self, path, addresses=(), *, not_before=0)")]
+    fn verify_snapshot(
+        &self,
+        py: Python<'_>,
+        path: PathBuf,
+        addresses: Vec<String>,
+        not_before: Height,
+    ) -> PyResult<Books> {
+        self.check_trusted()?;
+        py.detach(|| Books::read(&path, addresses, not_before, &AsOf::latest(&self.verifier)))
     }
 
     /// What the sender paid besides the amount, unless the receipt's epoch is not known.

@@ -1,17 +1,18 @@
 //! The Rust client's calls for Python. `tidewater/client.py` makes coroutines of them.
 
+use std::path::PathBuf;
 use std::sync::{Arc, OnceLock};
 
 use pyo3::prelude::*;
 use tidewater_api::{Position, Watchlist};
 use tidewater_chain::{Hash, Height, TransferId};
-use tidewater_client::{Client, Error, Watch};
+use tidewater_client::{BooksFile, Client, Error, SaveError, Watch};
 use tokio::sync::Mutex;
 
 use crate::batch::Batch;
 use crate::calls::Call;
 use crate::chain::{Chain, SecretKey, parse_receipt};
-use crate::errors::{exception, invalid, of_renewal};
+use crate::errors::{Unanswered, exception, invalid, of_renewal};
 use crate::request::{PaymentRequest, destination, from_one};
 use crate::values::{self, Payment, Receipt, Transfer};
 
@@ -158,6 +159,32 @@ impl Connection {
         }))
     }
 
+    /// Gives the height. `progress` holds how many of how many parts are there.
+    fn save_snapshot(
+        &self,
+        path: PathBuf,
+        min_height: Option<Height>,
+        progress: &Progress,
+    ) -> PyResult<Call> {
+        let (client, file, progress) = (self.0.clone(), BooksFile::create(path)?, progress.0.clone());
+        Ok(Call::new(async move {
+            let certificate = match min_height {
+                Some(least) => client.snapshot_since(least, None).await,
+                None => client.snapshot().await,
+            };
+            let (height, certificate) = certificate.map(|it| (it.height(), it)).map_err(failed)?;
+            if Some(height) < min_height {
+                let message = format!("the latest snapshot is of height {height}; ask again in a minute");
+                return Err(Unanswered::new_err((message, ["catching_up"])));
+            }
+            match client.save_snapshot(&certificate, file, |done, all| *progress.lock() = (done, all)).await {
+                Ok(()) => Ok(height),
+                Err(SaveError::Unanswered(error)) => Err(failed(error)),
+                Err(SaveError::Io(error)) => Err(error.into()),
+            }
+        }))
+    }
+
     fn watch(&self, py: Python<'_>, addresses: Vec<String>, start: &str) -> PyResult<Pages> {
         let start: Position =
             start.parse().map_err(|_| invalid("a watch starts at a height, or at the `next` of a page"))?;
@@ -189,5 +216,21 @@ impl Pages {
             let receipts = Vec::from_iter(page.receipts().map(|verified| Receipt { verified, chain_id }));
             Ok((receipts, page.next.to_string(), page.more))
         })
+    }
+}
+
+/// Python looks at it now and then, for Tokio's threads never touch Python.
+#[pyclass(module = "tidewater._native", frozen)]
+pub(crate) struct Progress(Arc<parking_lot::Mutex<(u32, u32)>>);
+
+#[pymethods]
+impl Progress {
+    #[new]
+    fn new() -> Self {
+        Self(Arc::default())
+    }
+
+    fn get(&self) -> (u32, u32) {
+        *self.0.lock()
     }
 }

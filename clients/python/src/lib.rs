@@ -2,6 +2,7 @@
 #![cfg(feature = "module")]
 
 mod batch;
+mod books;
 mod calls;
 mod chain;
 mod client;
@@ -14,11 +15,13 @@ mod _native {
     #[pymodule_export]
     use crate::batch::Batch;
     #[pymodule_export]
+    use crate::books::Books;
+    #[pymodule_export]
     use crate::calls::{Call, Mailbox};
     #[pymodule_export]
     use crate::chain::{Chain, SecretKey};
     #[pymodule_export]
-    use crate::client::{Connection, Pages};
+    use crate::client::{Connection, Pages, Progress};
     #[pymodule_export]
     use crate::request::{PaymentRequest, split_tag, with_tag};
     #[pymodule_export]

@@ -69,6 +69,17 @@ class Devnet(unittest.IsolatedAsyncioTestCase):
             await self.client.renew(receipt.to_json().replace('"7777"', '"7778"'))
         self.assertEqual(refusal.exception.codes, {"forged"})
 
+    async def test_a_saved_snapshot_has_an_earlier_payment_and_replaces_no_file(self) -> None:
+        receipt, path, told = await self.pay(self.shop.address, 7777), self.folder / "books.bin", []
+        follower = Client(self.chain, STARTED["follower"]["api"])
+        height = await follower.save_snapshot(path, on_progress=lambda *parts: told.append(parts))
+        books = self.chain.verify_snapshot(path, [self.shop.address], not_before=receipt.height)
+        self.assertEqual((books.height, books.balances, told[-1]), (height, {self.shop.address: 7777}, (1, 1)))
+        with self.assertRaises(FileExistsError):
+            await self.client.save_snapshot(path)
+        with self.assertRaises(Unanswered):
+            await self.client.save_snapshot(self.folder / "late.bin", min_height=2**40)
+
     async def pay(self, receiver, amount, reference=None):
         return await self.client.submit(await self.client.sign(self.alice, Order(receiver, amount, reference)))
 

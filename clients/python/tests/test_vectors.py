@@ -208,3 +208,28 @@ class Vectors(unittest.TestCase):
             self.assertRaisesRegex(Invalid, "chmod 600", Key.from_file, path)
             path.write_text(SEED[1:])
             self.assertRaisesRegex(Invalid, "not a key file", Key.from_file, path)
+
+
+class Snapshots(unittest.TestCase):
+    def test_every_saved_snapshot(self) -> None:
+        vectors = json.loads((Path(__file__).parents[3] / "docs/snapshot-vectors.json").read_text())
+        whole, addresses = bytes.fromhex(vectors["file"]), vectors["addresses"]
+        codes = {"NotOne": "not_one", "OtherChain": "other_chain", "BadSignature": "forged", "TooLittleStake": "forged"}
+        for case in vectors["cases"]:
+            with self.subTest(case["name"]), tempfile.TemporaryDirectory() as folder:
+                chain, path = Chain(json.dumps(vectors["genesis"])), Path(folder, "books.bin")
+                start, end, put = case["input"]["splice"]
+                path.write_bytes(whole[:start] + bytes.fromhex(put) + whole[end:])
+                if epochs := case["input"]["epochs_file"]:
+                    chain.read_epochs(bytes.fromhex(epochs))
+                if not case["valid"]:
+                    with self.assertRaises(Untied if case["error"] == "Untied" else NotProven) as caught:
+                        chain.verify_snapshot(path, addresses)
+                    self.assertEqual(caught.exception.codes, {codes.get(case["error"], case["error"].lower())})
+                    continue
+                books = chain.verify_snapshot(path, addresses, not_before=case["result"]["height"])
+                found = {name: getattr(books, name) for name in ["height", "unix_ms", "root", "accounts"]}
+                found |= {"supply": str(books.supply), "balances": [str(books.balances[it]) for it in addresses]}
+                self.assertEqual(found, case["result"])
+                with self.assertRaisesRegex(NotProven, "before"):
+                    chain.verify_snapshot(path, not_before=books.height + 1)

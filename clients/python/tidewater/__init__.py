@@ -1,6 +1,7 @@
 """Pays on a Tidewater chain, and checks every answer against its genesis."""
 
 from ._native import (
+    Books,
     Chain,
     Payment,
     PaymentRequest,
@@ -25,6 +26,7 @@ from .watch import Page, Watch
 
 __all__ = [
     "Balance",
+    "Books",
     "Chain",
     "Client",
     "Duplicate",

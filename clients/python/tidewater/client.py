@@ -1,17 +1,28 @@
 """Talks to a chain through nodes that it does not trust."""
 
+import asyncio
 import time
-from collections.abc import AsyncGenerator, AsyncIterable, Iterable
+from collections.abc import AsyncGenerator, AsyncIterable, Callable, Iterable
 from dataclasses import dataclass
+from os import PathLike
 
 from . import batches, calls
-from ._native import Chain, Connection, Payment, PaymentRequest, Receipt, Transfer
+from ._native import (
+    Chain,
+    Connection,
+    Payment,
+    PaymentRequest,
+    Progress,
+    Receipt,
+    Transfer,
+)
 from .errors import Error
 from .keys import Key, Signer
 from .watch import Watch
 
 # For so long `sign_many` goes on with one answer of `expiry`, or for an eighth of a transfer's life.
 _EXPIRY_REUSE_SECONDS = 1.0
+_PROGRESS_SECONDS = 0.25
 
 
 @dataclass(frozen=True)
@@ -166,6 +177,30 @@ class Client:
     async def proven_balance(self, address: str) -> ProvenBalance:
         """From the next certified snapshot, which can take a minute. So it reflects every earlier receipt."""
         return ProvenBalance(*await calls.start(self._connection.proven_balance(address)))
+
+    async def save_snapshot(
+        self,
+        path: str | PathLike[str],
+        *,
+        min_height: int | None = None,
+        on_progress: Callable[[int, int], object] | None = None,
+    ) -> int:
+        """Saves all balances in a new file for `Chain.verify_snapshot`, and returns their height. A failure leaves no file.
+
+        It waits for the next certified snapshot, which can take a minute, or takes the latest if that has reached `min_height`.
+        `on_progress` is told how many of how many parts are there.
+        """
+        progress = Progress()
+        saving = asyncio.ensure_future(calls.start(self._connection.save_snapshot(path, min_height, progress)))
+        try:
+            while on_progress and not saving.done():
+                await asyncio.wait([saving], timeout=_PROGRESS_SECONDS)
+                done, count = progress.get()
+                if count:
+                    on_progress(done, count)
+            return await saving
+        finally:
+            saving.cancel()
 
     def watch(self, addresses: str | Iterable[str], start: int | str) -> Watch:
         """The payments to or from up to a million addresses, from a height or a page's `next` on. Only followers answer.

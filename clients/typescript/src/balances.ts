@@ -2,11 +2,12 @@
 
 import { bool, money, optional, struct, u64 } from "./codec.js";
 import { hasCode, Problem } from "./errors.js";
-import { BalanceProof, type Header } from "./formats.js";
+import type { Question } from "./failover.js";
+import { BalanceProof, SnapshotCertificate, type Header } from "./formats.js";
 import type { Api } from "./http.js";
 import { ensureReached, type Tip } from "./tip.js";
 import { believesSnapshot, type Verifier } from "./retirement.js";
-import { checkBalance, type ProvenBalance } from "./verify.js";
+import { checkAttested, checkBalance, type ProvenBalance } from "./verify.js";
 
 /** A validator that has no snapshot, or only an earlier one, will have the next. */
 const NO_SNAPSHOT_YET = ["not_found", "catching_up"];
@@ -20,6 +21,9 @@ export interface Balance {
   /** It is there only if the guardian has frozen the account. */
   frozen?: true;
 }
+
+/** An answer that is as of the snapshot after `header`. It can be checked once that one's epoch is known. */
+type Unchecked<T> = { header: Header; check: () => T };
 
 export class Balances {
   /** The latest snapshot that a balance has been given from. */
@@ -41,22 +45,37 @@ export class Balances {
 
   /** From the latest snapshot of a majority, or else from the first one that is late enough. */
   proven(address: string, since: number | undefined, signal?: AbortSignal): Promise<ProvenBalance> {
-    return this.tip.validators.inTime((signal) => this.#proven(address, since, signal), signal);
+    const ask = async (api: Api) => {
+      const proof = BalanceProof.read(await api.request(`/v1/accounts/${address}/proof`));
+      return { header: proof.snapshot.manifest.header, check: () => checkBalance(this.verifier, address, proof) };
+    };
+    return this.tip.validators.inTime((signal) => this.#latest(ask, since, signal), signal);
   }
 
-  async #proven(address: string, since: number | undefined, signal: AbortSignal): Promise<ProvenBalance> {
+  /** The certificate of that same snapshot. */
+  certificate(since: number | undefined, signal?: AbortSignal): Promise<SnapshotCertificate> {
+    const ask = async (api: Api) => {
+      // This route takes no `min_height`.
+      const certificate = SnapshotCertificate.read(await api.since(undefined).request("/v1/snapshots/latest"));
+      const check = () => (checkAttested(this.tip.chain, certificate), certificate);
+      return { header: certificate.manifest.header, check };
+    };
+    return this.tip.validators.inTime((signal) => this.#latest(ask, since, signal), signal);
+  }
+
+  async #latest<T>(ask: Question<Unchecked<T>>, since: number | undefined, signal: AbortSignal): Promise<T> {
     const { chain, epochs, validators } = this.tip;
-    const [path, least] = [`/v1/accounts/${address}/proof`, Math.max(this.#snapshotHeight, since ?? 0)];
-    const answers = new Map<string, ProvenBalance>();
+    const least = Math.max(this.#snapshotHeight, since ?? 0);
+    const answers = new Map<string, { header: Header; height: number; value: T }>();
     const fetch = async (api: Api) => {
-      const proof = BalanceProof.read(await api.request(path));
-      await epochs.coverSlot(api, proof.snapshot.manifest.header.slot);
+      const { header, check } = await ask(api);
+      await epochs.coverSlot(api, header.slot);
       await this.tip.refreshEpochs();
       // No hash ties a snapshot to the present, so one of retired keys is only waited out.
-      if (!believesSnapshot(this.verifier, proof.snapshot.manifest.header)) throw new Problem("catching_up");
-      const answer = checkBalance(this.verifier, address, proof);
-      epochs.note(proof.snapshot.manifest.header);
-      return answer;
+      if (!believesSnapshot(this.verifier, header)) throw new Problem("catching_up");
+      const value = check();
+      epochs.note(header);
+      return { header, height: header.height, value };
     };
     const question = async (api: Api, endIn = (_: number) => {}) => {
       answers.set(api.url, await fetch(api));
@@ -79,7 +98,7 @@ export class Balances {
     // A slow node may have shown a rival, or that a quick one's signers had retired.
     chain.checkNoRival();
     const stands = (header: Header) => chain.isInside(header) && believesSnapshot(this.verifier, header);
-    const kept = [...answers.values()].filter(({ proof }) => stands(proof.snapshot.manifest.header));
+    const kept = [...answers.values()].filter(({ header }) => stands(header));
     // The keys of an epoch that has ended may have leaked.
     const wanted = since === undefined ? Math.max(this.tip.floor, epochs.leastHeight) : least;
     let latest = kept.sort((one, other) => other.height - one.height)[0];
@@ -93,8 +112,8 @@ export class Balances {
       latest = await validators.fork().ask(later, signal, NO_SNAPSHOT_YET);
     }
     this.#snapshotHeight = Math.max(this.#snapshotHeight, latest.height);
-    this.tip.note(latest.proof.snapshot.manifest.header);
-    return latest;
+    this.tip.note(latest.header);
+    return latest.value;
   }
 }
 

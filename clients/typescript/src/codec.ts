@@ -9,7 +9,7 @@ export interface Codec<T> {
   read(json: unknown): T;
   /** The byte form of a value that `read` gave. */
   bytes(value: T): Uint8Array;
-  /** Turns the next bytes into JSON, which `read` must still check. Only the types of the epochs file have it. */
+  /** Turns the next bytes into JSON, which `read` must still check. Only the types of binary files have it. */
   decode?(input: Input): unknown;
 }
 

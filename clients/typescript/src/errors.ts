@@ -30,7 +30,8 @@ type EpochCheck =
   | "Succession"
   // Only retired keys vouch for it, so it may be forged or true. `Client.renew` finds out.
   | "Untied"
-  // Of an epochs file.
+  // Of an epochs file, or a snapshot's.
+  | "Cut"
   | "Damaged"
   | "NotOne"
   | "OtherChain"

@@ -4,7 +4,7 @@ import { join } from "./codec.js";
 import { hash } from "./crypto.js";
 import { ensure } from "./errors.js";
 import { AccountPage, Transfer, type BalanceProof, type Excerpt, type Hash } from "./formats.js";
-import type { HistoryPath, Receipt } from "./formats.js";
+import type { HistoryPath, Manifest, Receipt } from "./formats.js";
 import type { Steps } from "./steps.js";
 
 const ZERO = "00".repeat(32);
@@ -86,6 +86,19 @@ export function checkPage({ page, index, path, snapshot: { manifest } }: Balance
   const start = hash(join([Uint8Array.of(0, 0), AccountPage.bytes(page)]));
   const root = climb(start, index, manifest.pages, path);
   ensure(root === manifest.root, "WrongPage", "the path does not lead to the snapshot's root");
+}
+
+/** The tree has so many levels from a page up to its bundle's node. */
+const BUNDLE_LEVELS = 9;
+export const BUNDLE_PAGES = 2 ** BUNDLE_LEVELS;
+export const bundleCount = ({ pages }: Manifest): number => Math.ceil(pages / BUNDLE_PAGES);
+
+/** Whether these are the pages of the bundle at `index`. There must be as many as are due there. */
+export function* isBundle(manifest: Manifest, index: number, pages: Uint8Array[], path: Hash[]): Steps<boolean> {
+  const levels = yield* growLevels(pages, (page) => hash(join([Uint8Array.of(0), page])));
+  let top = levels.at(-1)![0]!;
+  if (bundleCount(manifest) > 1) for (let level = levels.length; level <= BUNDLE_LEVELS; level++) top = node(top, ZERO);
+  return climb(top, index, bundleCount(manifest), path) === manifest.root;
 }
 
 export const fingerprint = (id: Hash): string => id.slice(0, 32);

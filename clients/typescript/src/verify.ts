@@ -7,6 +7,7 @@ import { hash } from "./crypto.js";
 import { ensure } from "./errors.js";
 import { Address, BalanceProof, Certificate, FinalityProof, Hash, Header, Manifest, Receipt } from "./formats.js";
 import { Transfer, Vote, type Aggregate, type Block, type BlockId, type Claim, type Finality } from "./formats.js";
+import type { SnapshotCertificate } from "./formats.js";
 import { checkHistory, checkInclusion, checkPage, growTree } from "./merkle.js";
 import { offline } from "./present.js";
 import { believes, believesSnapshot, bySignatures, type Verifier } from "./retirement.js";
@@ -239,11 +240,19 @@ export function checkBalance(verifier: Verifier, address: string, json: unknown)
     "this page does not speak for the address",
   );
 
-  const { manifest, attested } = proof.snapshot;
+  const { header } = proof.snapshot.manifest;
+  checkAttested(chain, proof.snapshot);
+  checkNotOverturned(verifier, header);
+  const balance = BigInt(accounts.find((account) => account.address === wanted)?.balance ?? 0);
+  return { balance, height: header.height, proof };
+}
+
+/** Retired keys pass too. */
+export function checkAttested(chain: Chain, { manifest, attested }: SnapshotCertificate): void {
   const [{ slot }, digest] = [manifest.header, hash(chain.message("snapshot", Manifest.bytes(manifest)))];
   chain.checkPlace(manifest.header);
   checkSigned(chain, slot, 60n, [[attested, chain.message("attestation", Hash.bytes(digest), slot)]]);
-  ensureBelieved(believesSnapshot(verifier, manifest.header));
-  const balance = BigInt(accounts.find((account) => account.address === wanted)?.balance ?? 0);
-  return { balance, height: manifest.header.height, proof };
 }
+
+export const checkNotOverturned = (verifier: Verifier, snapshot: Header): void =>
+  ensureBelieved(believesSnapshot(verifier, snapshot));

@@ -22,6 +22,7 @@ const OFFLINE = ["--disable-gpu", "--disable-quic", "--disable-background-networ
 const readJson = async (path: string) => JSON.parse(await readFile(path, "utf8"));
 export const readVectors = async () => ({
   ...(await readJson(join(PROJECT, "docs/vectors.json"))),
+  snapshots: await readJson(join(PROJECT, "docs/snapshot-vectors.json")),
   history: await readJson(join(PROJECT, "docs/history-vectors.json")),
   requests: await readJson(join(PROJECT, "docs/request-vectors.json")),
   guardian: await readJson(join(PROJECT, "docs/guardian-vectors.json")),

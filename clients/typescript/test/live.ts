@@ -14,6 +14,7 @@ import {
   withTag,
   Unanswered,
   verifyReceipt,
+  verifySnapshot,
   verifyStatement,
   type Options,
   type Receipt,
@@ -140,6 +141,15 @@ export function liveSuite({ genesis, key, apis, follower, liar }: Network, signa
       const unfunded = await honest.sign(stranger(), { receiver: alice.address, amount: 1n });
       const error = await fails(() => honest.submit(unfunded), "Unanswered");
       equal((error as Unanswered).heard("insufficient_funds"), true);
+    },
+    async "a saved snapshot has an earlier payment, also through a follower"() {
+      const shop = stranger().address;
+      await honest.submit(await sign(shop));
+      const told: number[][] = [];
+      const file = new Client(chain, [follower]).snapshot({ onProgress: (...parts) => told.push(parts) });
+      const { height, balances, supply } = await verifySnapshot(chain, file, [shop]);
+      equal([balances.get(shop), supply, told], [700n, BigInt(chain.genesis.accounts.supply), [[1, 1]]]);
+      equal((await verifySnapshot(chain, honest.snapshot({ minHeight: height }))).height >= height, true);
     },
     async "an expiry is proven"() {
       const { payment } = await sign();

@@ -14,6 +14,7 @@ import { growTree, leaf } from "../src/merkle.js";
 import { atOnce } from "../src/steps.js";
 import { epochSuite } from "./epochs.js";
 import { cases, equal, fails, nameOf, type Suite } from "./expect.js";
+import { booksSuite } from "./books.js";
 import { historySuite } from "./history.js";
 import { moneySuite } from "./money.js";
 import { protocolSuite } from "./protocols.js";
@@ -29,6 +30,7 @@ export function vectorSuite(vectors: any): Suite {
     ...protocolSuite(vectors),
     ...historySuite(vectors.history),
     ...requestSuite(chain, new Account(keys.account_seed), vectors.requests),
+    ...booksSuite(vectors.snapshots),
     keys() {
       const secret = (role: string) =>
         sha256(join([utf8ToBytes(`tidewater/key/${role}`), hexToBytes(keys.validator_seed)]));

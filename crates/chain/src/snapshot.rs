@@ -1,5 +1,7 @@
 //! The ledger's state after one block, as pages under a Merkle root that validators attest to. See `docs/design/snapshots.md`.
 
+use std::time::Duration;
+
 use borsh::{BorshDeserialize, BorshSerialize};
 use serde::{Deserialize, Serialize};
 
@@ -23,6 +25,11 @@ impl Manifest {
     /// What is attested to, on the chain `chain_id`.
     pub fn digest(&self, chain_id: &Hash) -> Hash {
         Domain::Snapshot.hash(chain_id, self)
+    }
+
+    /// At about 8 MB/s. One who is slower would not gain on a chain of full blocks, so nobody keeps a snapshot much longer for it.
+    pub fn time_to_fetch(&self) -> Duration {
+        Duration::from_micros(150) * self.pages
     }
 }
 

@@ -30,6 +30,7 @@ mod restart;
 mod restore;
 mod sign;
 mod signals;
+mod snapshot;
 mod statement;
 mod status;
 mod table;
@@ -108,6 +109,7 @@ enum Command {
     Statement(statement::ListTransfers),
     Watch(watch::Watch),
     Receipt(query::FetchReceipt),
+    Snapshot(snapshot::SaveSnapshot),
     Verify(verify::Verify),
     Renew(renew::Renew),
     Epochs(epochs::FetchEpochs),
@@ -160,10 +162,18 @@ pub fn run() -> ExitCode {
 
 impl Command {
     fn handles_signals(&self) -> bool {
-        use Command::{Devnet, Follow, Freeze, Pay, Run, Submit, Thaw, Transfer};
+        use Command::{Devnet, Follow, Freeze, Pay, Run, Snapshot, Submit, Thaw, Transfer};
         matches!(
             self,
-            Devnet(_) | Follow(_) | Freeze(_) | Pay(_) | Run(_) | Submit(_) | Thaw(_) | Transfer(_)
+            Devnet(_)
+                | Follow(_)
+                | Freeze(_)
+                | Pay(_)
+                | Run(_)
+                | Snapshot(_)
+                | Submit(_)
+                | Thaw(_)
+                | Transfer(_)
         )
     }
 
@@ -188,6 +198,7 @@ impl Command {
             Self::Statement(command) => block_on(command.run(out)),
             Self::Watch(command) => block_on(command.run(out)),
             Self::Receipt(command) => block_on(command.run(out)).map_err(Failure::unfinished),
+            Self::Snapshot(command) => block_on(command.run(out)),
             Self::Verify(command) => command.run(out),
             Self::Renew(command) => block_on(command.run(out)),
             Self::Epochs(command) => block_on(command.run(out)),

@@ -1,11 +1,8 @@
 //! What an account holds.
 
-use std::time::Duration;
-
 use parking_lot::Mutex;
 use tidewater_api::{Account, Code, MoneyStatus};
-use tidewater_chain::{Address, BalanceProof, Height, Verifier};
-use tokio::time::{Instant, sleep};
+use tidewater_chain::{Address, Height};
 
 use crate::{Client, Endpoint, Error, Fault};
 
@@ -110,89 +107,5 @@ impl Client {
             }
         };
         self.timing.persist(question).await
-    }
-
-    /// An account's balance in a certified snapshot, and the proof, whose header says as of when.
-    ///
-    /// An old snapshot has a good proof too, so a majority of the validators must pass a read barrier, and the snapshot is of that
-    /// height or later. On a chain that moves it is the next one, which can take a minute, and [`crate::Timing::submit`] at most.
-    pub async fn proven_balance(&self, address: &Address) -> Result<(u64, BalanceProof), Error> {
-        let question = |validator| self.pass_barrier(validator);
-        let began = Instant::now();
-        let passed = self.roster.median(&self.timing, question).await;
-        self.check_no_rival().and(passed.map_err(Error::Unanswered))?;
-        let current = self.floor.get();
-        // The floor falls if retired keys turn out to have raised it.
-        let wanted = || current.min(self.floor.get()).max(self.epochs.least_height());
-        loop {
-            let error = match self.proven_balance_since(address, wanted(), Some(Duration::ZERO)).await {
-                Ok(answer) if answer.1.snapshot.height() >= wanted() => return Ok(answer),
-                Ok((_, old)) => {
-                    self.fail_all(&Fault::Behind { height: old.snapshot.height(), wanted: wanted() })
-                }
-                // A validator that has just started has no snapshot, but will have the next.
-                Err(error) => self.check_no_rival().map(|()| error)?,
-            };
-            if began.elapsed() >= self.timing.submit {
-                return Err(error);
-            }
-            sleep(self.timing.patience).await;
-        }
-    }
-
-    /// Like [`Self::proven_balance`] without the barrier or the wait, for a caller who knows which snapshots are recent. Only those
-    /// from height `since` on count towards the majority, and one of them ends the wait after the `grace`. If none comes, the answer is an
-    /// older one.
-    pub async fn proven_balance_since(
-        &self,
-        address: &Address,
-        since: Height,
-        grace: Option<Duration>,
-    ) -> Result<(u64, BalanceProof), Error> {
-        // A caller who gives a grace has bounded the wait.
-        if grace.is_none() {
-            self.refresh_epochs().await;
-        }
-        let question = |validator| self.balance_proof_from(validator, address);
-        let wait = |answers: &[&(u64, BalanceProof)]| {
-            let recent = answers.iter().filter(|it| it.1.snapshot.height() >= since).count();
-            self.wait_for_more(answers.len(), recent, grace)
-        };
-        let mut answers =
-            self.roster.survey(&self.timing, question, wait).await.map_err(Error::Unanswered)?;
-        self.check_no_rival()?;
-        // A slow validator may have shown that a quick one's signers had retired.
-        answers.sort_by_key(|it| it.1.snapshot.height());
-        let mut fault = Fault::Absent;
-        while let Some(latest) = answers.pop() {
-            let header = &latest.1.snapshot.manifest.header;
-            match self.chain().check_place(header).and(self.verifier.check_not_overturned(header.slot)) {
-                Ok(()) => return Ok(latest),
-                Err(error) => fault = error.into(),
-            }
-        }
-        Err(self.fail_all(&fault))
-    }
-
-    /// How much longer a survey lasts, once so many have `answered`, and so many of their answers are `recent`.
-    fn wait_for_more(&self, answered: usize, recent: usize, grace: Option<Duration>) -> Option<Duration> {
-        match recent {
-            0 => None,
-            _ if self.roster.is_majority(recent) => Some(Duration::ZERO),
-            // One validator of two may be paused.
-            _ if 2 * answered >= self.roster.len() => grace.into_iter().chain([self.timing.patience]).min(),
-            _ => grace,
-        }
-    }
-
-    async fn balance_proof_from(
-        &self,
-        validator: &Endpoint,
-        address: &Address,
-    ) -> Result<(u64, BalanceProof), Fault> {
-        let proof = self.timing.persist_slowly(|| validator.balance_proof(address)).await?;
-        self.epochs.cover_slot(validator, proof.snapshot.manifest.header.slot).await?;
-        Ok((proof.verify(address, &*self.verifier)?, proof))
-            .inspect(|it| self.on_final(it.1.snapshot.height()))
     }
 }

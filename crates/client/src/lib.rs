@@ -25,7 +25,7 @@
 //!
 //! | answer of [`Client`] | rests on |
 //! |---|---|
-//! | a receipt, a block, a slot's outcome, evidence, [`Client::proven_balance`] | signatures, checked here |
+//! | a receipt, a block, a slot's outcome, evidence, [`Client::proven_balance`], [`Client::save_snapshot`] | signatures, checked here |
 //! | [`Error::Expired`] | a page of the register of every block that could have held the transfer, checked here |
 //! | a statement, [`Client::watch`] | signatures, for each transfer in it; the follower's word, that none is left out |
 //! | a height | a proof that the chain has come at least that far; the best of a majority of the validators |
@@ -47,6 +47,8 @@ mod backoff;
 mod balances;
 mod batch;
 mod blocks;
+mod books;
+mod bundles;
 mod client;
 mod dead_ends;
 mod duplicates;
@@ -75,6 +77,7 @@ mod requests;
 mod resolver;
 mod retries;
 mod signer;
+mod snapshots;
 mod statements;
 mod stream;
 mod stretches;
@@ -89,6 +92,7 @@ mod webhook;
 pub use backoff::backoff;
 pub use batch::{BATCH_TRANSFERS, BATCHES_IN_FLIGHT};
 pub use blocks::{Blocks, ProvenBlock, check_proof};
+pub use books::{BooksFile, SaveError};
 pub use client::{Client, Timing};
 pub use dead_ends::Heartbeats;
 pub use endpoint::Endpoint;

@@ -15,6 +15,7 @@ use tokio::sync::{Semaphore, mpsc, oneshot};
 use crate::core::{Core, History, Input, keep_epochs};
 use crate::handle::{BALANCE_PROOFS_AT_ONCE, Handle, PATHS_AT_ONCE};
 use crate::index::Index;
+use crate::snapshots::Snapshots;
 use crate::sources::{self, Sources};
 use crate::{beginning, bootstrap};
 
@@ -128,6 +129,7 @@ impl Follower {
             sources,
             validators,
             balance_turns,
+            snapshots: Snapshots::new(),
             disk_work: core.disk_work.clone(),
             path_turns: Semaphore::new(PATHS_AT_ONCE),
             damage_turn: Semaphore::new(1).into(),
@@ -170,12 +172,12 @@ impl Follower {
 }
 
 /// A crash leaves the folder at the snapshot, or as it was.
-fn leap(store: &mut Opened, epochs: &Epochs, sources: &[Endpoint]) -> Result<()> {
+fn leap(store: &mut Opened, epochs: &Arc<Epochs>, sources: &[Endpoint]) -> Result<()> {
     // Its connections would end with its runtime, so it shares none. And the caller may be within a runtime itself.
     let sources = Vec::from_iter(sources.iter().map(Endpoint::unshared));
-    let fetched =
-        std::thread::scope(|scope| scope.spawn(|| bootstrap::latest_ledger(epochs, &sources)).join());
-    store.ledger = fetched.unwrap_or_else(|panic| std::panic::resume_unwind(panic))?;
+    let ledger = &mut store.ledger;
+    let leapt = std::thread::scope(|scope| scope.spawn(|| bootstrap::leap(ledger, epochs, &sources)).join());
+    leapt.unwrap_or_else(|panic| std::panic::resume_unwind(panic))?;
     keep_epochs(&mut store.log, epochs.chain(), 0).context("cannot write the epochs")?;
     store.log.leap(store.ledger.snapshot(), None).context("cannot write the snapshot")
 }

@@ -5,7 +5,10 @@ use std::sync::Arc;
 use futures_util::future::BoxFuture;
 use tidewater_api::{Account, Code, Health, Phase, Problem, Status};
 use tidewater_archive::{Answer, Question};
-use tidewater_chain::{Address, BalanceProof, Batch, BlockId, Height, HistoryPath, TransferId, epoch_of};
+use tidewater_chain::{
+    Address, BalanceProof, Batch, BlockId, Bundle, Height, HistoryPath, SnapshotCertificate, TransferId,
+    epoch_of,
+};
 use tidewater_client::Client;
 use tidewater_server::{Asked, Backend, Mentions, NEAR_TIP_SLOTS, PATIENCE, Progress, Scrape, explain};
 use tidewater_store::Archive;
@@ -17,6 +20,7 @@ use crate::core::{Core, Input};
 use crate::index::{Fact, Index};
 use crate::left_behind;
 use crate::replica::sources_needed;
+use crate::snapshots::Snapshots;
 use crate::sources::{BARRIER_LIFE, Recall, Sources};
 use crate::standing::{DiskWork, Standing};
 
@@ -37,6 +41,7 @@ pub(crate) struct Handle {
     /// Asks the same sources for what only validators have.
     pub(crate) validators: Client,
     pub(crate) balance_turns: Semaphore,
+    pub(crate) snapshots: Snapshots,
     /// These also end a question that goes round followers which name each other.
     pub(crate) path_turns: Semaphore,
     /// One report of damage at a time. Each can cost the core a search of the log, and the mended block would wait behind all.
@@ -71,6 +76,13 @@ impl Handle {
         let _ = timeout(self.sources.chain().slot_time(), index.reached(tip)).await;
         let found = timeout(PATIENCE, index.search(fact, from..=tip, most)).await;
         found.map_err(|_| Code::Busy)?.ok_or(Code::Unavailable.into())
+    }
+
+    /// The least height of a snapshot that is passed on.
+    fn oldest_snapshot(&self) -> Height {
+        let chain = self.sources.chain();
+        let age = MAX_SNAPSHOT_INTERVALS * chain.snapshot_blocks() + chain.span(NEAR_TIP_SLOTS);
+        self.progress.height().saturating_sub(age)
     }
 
     /// With whether the disk hangs.
@@ -199,14 +211,20 @@ impl Backend for Handle {
     fn balance_proof(&self, address: Address) -> Asked<'_, Option<BalanceProof>> {
         Box::pin(async move {
             let _turn = timeout(PATIENCE, self.balance_turns.acquire()).await.map_err(|_| Code::Busy)?;
-            let age = MAX_SNAPSHOT_INTERVALS * self.sources.chain().snapshot_blocks()
-                + self.sources.chain().span(NEAR_TIP_SLOTS);
-            let oldest = self.progress.height().saturating_sub(age);
+            let oldest = self.oldest_snapshot();
             // A recent proof must not be lost to the wait for silent sources.
             let proven = self.validators.proven_balance_since(&address, oldest, Some(PATIENCE / 3));
             let proven = timeout(PATIENCE, proven).await.map_err(|_| Code::Busy)?;
             Ok(proven.ok().map(|(_, proof)| proof).filter(|proof| proof.snapshot.height() >= oldest))
         })
+    }
+
+    fn latest_snapshot(&self) -> Asked<'_, Option<SnapshotCertificate>> {
+        Box::pin(self.snapshots.latest(&self.validators, self.oldest_snapshot()))
+    }
+
+    fn relay_bundle(&self, height: Height, index: u32) -> Asked<'_, Option<Bundle>> {
+        Box::pin(self.snapshots.bundle(&self.validators, height, index))
     }
 
     fn is_pending(&self, id: TransferId) -> Asked<'_, bool> {

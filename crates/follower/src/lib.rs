@@ -20,6 +20,7 @@ mod index;
 mod left_behind;
 mod outbox;
 mod replica;
+mod snapshots;
 mod sources;
 mod standing;
 

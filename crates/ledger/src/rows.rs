@@ -29,6 +29,11 @@ const SEGMENTS: usize = 1 << 10;
 
 type Chunk = Arc<[Row; CHUNK]>;
 
+fn blank_chunk() -> Chunk {
+    let rows = Arc::<[Row]>::from_iter((0..CHUNK).map(|_| Row::default()));
+    Chunk::try_from(rows).expect("it has so many rows")
+}
+
 #[derive(Debug, Default)]
 struct Words([AtomicU64; 4]);
 
@@ -212,16 +217,18 @@ impl Rows {
     pub(crate) fn push(&mut self, address: &Address, balance: u64) -> Number {
         let number = Number::try_from(self.len()).expect("memory runs out before the numbers do");
         if self.len().is_multiple_of(CHUNK) {
-            let chunk = Arc::<[Row]>::from_iter((0..CHUNK).map(|_| Row::default()));
-            let chunk = Chunk::try_from(chunk).expect("it has so many rows");
-            self.groups.resize_with(self.len() / CHUNK / GROUP + 1, Arc::default);
-            Arc::make_mut(self.groups.last_mut().expect("there is one by now")).push(chunk.clone());
-            self.chunks.chunks.push(chunk);
+            self.push_chunk(blank_chunk());
         }
         self.chunks.len += 1;
         self.chunks.row(number).address.store(address);
         self.chunks.row(number).balance.store(balance, Release);
         number
+    }
+
+    fn push_chunk(&mut self, chunk: Chunk) {
+        self.groups.resize_with(self.chunks.chunks.len() / GROUP + 1, Arc::default);
+        Arc::make_mut(self.groups.last_mut().expect("there is one by now")).push(chunk.clone());
+        self.chunks.chunks.push(chunk);
     }
 
     pub(crate) fn writer(&mut self) -> Writer<'_> {
@@ -241,6 +248,62 @@ impl Rows {
             }
         };
         View { groups: self.groups.as_slice().into(), generation }
+    }
+}
+
+/// Rows that are set in any order, and take memory only where some are.
+#[derive(Default)]
+pub(crate) struct SparseRows(Vec<Option<Chunk>>);
+
+impl SparseRows {
+    fn get(&self, number: Number) -> Option<&Row> {
+        Some(&self.0.get(number as usize / CHUNK)?.as_ref()?[number as usize % CHUNK])
+    }
+
+    pub(crate) fn prefetch(&self, number: Number) {
+        self.get(number).into_iter().for_each(prefetch);
+    }
+
+    pub(crate) fn address(&self, number: Number) -> Address {
+        self.get(number).map_or(NOBODY, |row| row.address.load())
+    }
+
+    #[inline]
+    pub(crate) fn set(&mut self, number: Number, address: &Address, balance: u64) {
+        let chunk = number as usize / CHUNK;
+        if chunk >= self.0.len() {
+            self.0.resize(chunk + 1, None);
+        }
+        let row = &self.0[chunk].get_or_insert_with(blank_chunk)[number as usize % CHUNK];
+        row.address.store(address);
+        row.balance.store(balance, Release);
+    }
+
+    /// Sets the first rows, one for each of the `balances`, to the addresses that they have in `earlier`. One without a balance is free.
+    /// It takes over each chunk that no view holds, for an allocator may not give one thread what another has had.
+    pub(crate) fn inherit(&mut self, earlier: Rows, balances: impl ExactSizeIterator<Item = Option<u64>>) {
+        let (Rows { chunks: Chunks { chunks, .. }, groups, .. }, count) = (earlier, balances.len());
+        drop(groups);
+        self.0.resize(self.0.len().max(count / CHUNK), None);
+        let mut balances = (0..).zip(balances);
+        for (index, mut chunk) in chunks.into_iter().enumerate().take(count.div_ceil(CHUNK)) {
+            if index < count / CHUNK && Arc::get_mut(&mut chunk).is_some() {
+                chunk.iter().for_each(|row| row.link.store(0, Relaxed));
+                self.0[index] = Some(chunk.clone());
+            }
+            for (row, (number, balance)) in chunk.iter().zip(balances.by_ref()) {
+                self.set(number, &balance.map_or(NOBODY, |_| row.address.load()), balance.unwrap_or(0));
+            }
+        }
+    }
+
+    /// The first `len`. Those that were not set are free.
+    pub(crate) fn into_rows(mut self, len: usize) -> Rows {
+        self.0.resize(len.div_ceil(CHUNK), None);
+        let mut rows = Rows::default();
+        self.0.into_iter().for_each(|chunk| rows.push_chunk(chunk.unwrap_or_else(blank_chunk)));
+        rows.chunks.len = len;
+        rows
     }
 }
 

@@ -140,6 +140,24 @@ impl<T: Copy + Default, const FULLEST: usize> Table<T, FULLEST> {
         old.into_iter().filter(|slot| slot.tag != 0).for_each(|slot| self.put(slot));
     }
 
+    /// Keeps only the values that pass the `test`.
+    pub(crate) fn retain(&mut self, test: impl Fn(&T) -> bool) {
+        // Whether a slot is free is a coin's toss, so that is asked last.
+        for slot in Vec::from_iter(self.slots.iter().filter(|it| !test(&it.value) && it.tag != 0).copied()) {
+            self.remove(u64::from(slot.tag) << u32::BITS, |value| !test(value));
+        }
+    }
+
+    /// Adds the values of a table with the same secret, of which none is here. The larger of the two stays where it is.
+    pub(crate) fn absorb(&mut self, mut other: Self) {
+        if other.len > self.len {
+            std::mem::swap(self, &mut other);
+        }
+        self.reserve(other.len);
+        self.len += other.len;
+        other.slots.into_iter().filter(|slot| slot.tag != 0).for_each(|slot| self.put(slot));
+    }
+
     /// In an order that depends on the secret.
     pub(crate) fn values(&self) -> Vec<T> {
         // Whether a slot is free is a coin's toss, so no branch may depend on it.

@@ -1,47 +1,82 @@
 //! A ledger's accounts, as they come from a snapshot's pages.
+//!
+//! The numbers of the genesis never go to another address. So one who leaps has those addresses already, and keeps only their
+//! balances until its ledger gives the rest up. Each other account goes straight to its row. No account is in memory twice.
 
 use std::collections::BTreeMap;
 
 use fixedbitset::FixedBitSet;
-use tidewater_chain::{AccountNumber, Height, Listing};
+use tidewater_chain::{AccountNumber, Address, Height, Listing, prefetch};
 
 use crate::OpeningError;
-use crate::rows::{NOBODY, Rows};
+use crate::hashing::{Keys, hash_address};
+use crate::rows::SparseRows;
 
-/// What [`crate::Ledger::from_whole`] needs of a [`crate::Snapshot`]. Each account goes straight to its place, so that the
-/// ledger is never in memory twice.
+/// What [`crate::Restored::new`] needs of a [`crate::Snapshot`]. By default it owes nothing to any ledger.
 #[derive(Default)]
 pub struct Whole {
     /// How many numbers have ever been in use.
     pub numbers: AccountNumber,
     /// What each recent block opened or emptied, if anything.
     pub flips: BTreeMap<Height, Vec<AccountNumber>>,
-    pub(crate) rows: Rows,
-    pub(crate) in_use: FixedBitSet,
+    /// The [`crate::Snapshot::freezes`].
+    pub frozen: Vec<(Address, Height)>,
+    /// Those of the index of the ledger that is to leap.
+    pub(crate) keys: Option<Keys>,
+    pub(crate) listed: Listed,
     /// Of the balances.
     pub(crate) sum: u128,
+    /// How many hold money.
+    pub(crate) count: usize,
+}
+
+/// The accounts that have a number.
+#[derive(Default)]
+pub(crate) struct Listed {
+    pub(crate) in_use: FixedBitSet,
+    /// The balances of the first numbers, whose addresses are left out.
+    pub(crate) balances: Vec<u64>,
+    /// The sum of those accounts' [`stamp`]s.
+    pub(crate) stamps: u64,
+    /// The others.
+    pub(crate) rows: SparseRows,
+}
+
+/// Tells, but for a chance that nobody can raise without the secret, whether a number is this address's.
+pub(crate) fn stamp(number: AccountNumber, address_hash: u64) -> u64 {
+    address_hash.wrapping_mul(2 * u64::from(number) + 1)
 }
 
 impl Whole {
-    /// Takes accounts whose numbers are in use, in any order. That takes memory for all numbers up to the highest.
-    pub fn add(&mut self, accounts: &[Listing]) -> Result<(), OpeningError> {
-        accounts.iter().for_each(|it| self.rows.prefetch(it.number));
-        for &Listing { address, number, balance } in accounts {
-            self.grow(number as usize + 1);
-            if self.in_use.put(number as usize) {
-                return Err(OpeningError::Duplicate(address));
-            }
-            self.rows.writer().hand_over(number, &address, balance);
-            self.sum += u128::from(balance);
-        }
-        Ok(())
+    pub(crate) fn beside(genesis: usize, keys: Keys) -> Self {
+        let listed = Listed { balances: vec![0; genesis], ..Listed::default() };
+        Self { keys: Some(keys), listed, ..Self::default() }
     }
 
-    pub(crate) fn grow(&mut self, numbers: usize) {
-        (self.rows.len()..numbers).for_each(|_| _ = self.rows.push(&NOBODY, 0));
-        if numbers > self.in_use.len() {
-            self.in_use.grow(numbers.next_power_of_two());
+    /// Takes accounts whose numbers are in use, in any order. That takes a bit for each number up to the highest.
+    pub fn add(&mut self, accounts: &[Listing]) -> Result<(), OpeningError> {
+        let Listed { in_use, balances, stamps, rows } = &mut self.listed;
+        for it in accounts {
+            balances.get(it.number as usize).map_or_else(|| rows.prefetch(it.number), prefetch);
         }
+        for &Listing { address, number, balance } in accounts {
+            if number as usize >= in_use.len() {
+                in_use.grow((number as usize + 1).next_power_of_two());
+            }
+            if in_use.put(number as usize) {
+                return Err(OpeningError::Duplicate(address));
+            }
+            match balances.get_mut(number as usize).zip(self.keys.as_ref()) {
+                Some((place, keys)) => {
+                    (*place, *stamps) =
+                        (balance, stamps.wrapping_add(stamp(number, hash_address(keys, &address))))
+                }
+                None => rows.set(number, &address, balance),
+            }
+            self.sum += u128::from(balance);
+            self.count += usize::from(balance > 0);
+        }
+        Ok(())
     }
 }
 

@@ -8,7 +8,8 @@ use futures_util::future::BoxFuture;
 use tidewater_api::{Account, Code, Health, Problem, Seen, Status};
 use tidewater_archive::{Answer, Question};
 use tidewater_chain::{
-    Address, ApprovedProposal, BalanceProof, Batch, BlockId, Height, HistoryPath, TransferId, ValidatorId,
+    Address, ApprovedProposal, BalanceProof, Batch, BlockId, Bundle, Height, HistoryPath,
+    SnapshotCertificate, TransferId, ValidatorId,
 };
 use tidewater_snapshot::Certified;
 use tidewater_store::Error;
@@ -46,6 +47,16 @@ pub trait Backend: Send + Sync {
     /// The certified snapshots that it keeps, the latest first.
     fn snapshots(&self) -> Asked<'_, Vec<Certified>> {
         Box::pin(async { Ok(Vec::new()) })
+    }
+
+    /// The certificate of the latest snapshot that it can serve.
+    fn latest_snapshot(&self) -> Asked<'_, Option<SnapshotCertificate>> {
+        Box::pin(async { Ok(self.snapshots().await?.into_iter().next().map(|it| it.certificate)) })
+    }
+
+    /// For a follower, which keeps no snapshot: its sources' bundle at this height and index, checked.
+    fn relay_bundle(&self, _height: Height, _index: u32) -> Asked<'_, Option<Bundle>> {
+        Box::pin(async { Ok(None) })
     }
 
     /// Whether it is still passing this transfer on.

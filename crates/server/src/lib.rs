@@ -21,7 +21,7 @@ mod vigil;
 pub use backend::{Asked, Backend, Mentions, PATIENCE, explain, report_failure};
 pub use barriers::Barriers;
 pub use halt::{Halt, Signals};
-pub use http::{Listener, SNAPSHOT_LOAN, Server, raise_file_limit};
+pub use http::{Listener, Server, raise_file_limit};
 pub use metrics::{Metrics, Scrape, Stages};
 pub use progress::{NEAR_TIP_SLOTS, Notice, Notices, Progress};
 pub use service::Service;

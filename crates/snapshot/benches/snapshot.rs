@@ -1,10 +1,14 @@
-//! What a ledger and its snapshots cost at full size: `cargo bench -p tidewater-snapshot [-- ACCOUNTS [sorted | alike] [restore]]`.
+//! What a ledger and its snapshots cost at full size: `cargo bench -p tidewater-snapshot [-- ACCOUNTS [sorted | alike] [restore | leap]]`.
 //!
 //! With `sorted`, the genesis is in the order of its addresses, as `tidewater genesis` writes it. With `alike`, all addresses
-//! begin with the same 16 bytes. With `restore`, the last snapshot is made into a second ledger.
+//! begin with the same 16 bytes. With `restore`, the last snapshot is made into a second ledger. With `leap`, a ledger at the
+//! genesis leaps to it.
 
+use std::fs::File;
+use std::io::{BufReader, BufWriter};
 use std::time::Instant;
 
+use borsh::{BorshDeserialize, BorshSerialize};
 use rand::{Rng, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 use rand_distr::Zipf;
@@ -14,7 +18,7 @@ use tidewater_chain::{
     Payment, Reference, Signature, Transfer,
 };
 use tidewater_ledger::Ledger;
-use tidewater_snapshot::{Image, restore};
+use tidewater_snapshot::{Assembly, Image, restore};
 
 /// A replay window of 256 blocks at 48,000 transfers a second.
 const BLOCKS: u64 = 256;
@@ -108,7 +112,26 @@ fn main() {
         let what = format!("hash after blocks of {transfers}, of which {opening} open accounts");
         earlier = timed(&what, || Image::after(Some(&earlier), ledger.snapshot()));
     }
-    if has("restore") {
+    if has("leap") {
+        // The pages wait on the disk, so that the memory is a joiner's.
+        let (manifest, path) =
+            (earlier.manifest(), std::env::temp_dir().join(format!("pages-{}", std::process::id())));
+        let mut file = BufWriter::new(File::create(&path).expect("there is room"));
+        timed("serve", || earlier.pages(0).try_for_each(|page| page.encode().serialize(&mut file)))
+            .expect("there is room");
+        drop((file, earlier, ledger));
+        drop(std::fs::write("/proc/self/clear_refs", "5"));
+        let mut ledger =
+            timed("start a joiner", || Ledger::genesis(&chain, world.allocations(), 2)).expect("as before");
+        let mut file = BufReader::new(File::open(&path).expect("it was written"));
+        drop(std::fs::remove_file(path));
+        let mut assembly = Assembly::onto(&ledger, manifest);
+        let mut page = || Vec::deserialize_reader(&mut file).expect("it was written");
+        timed("take the pages", || (0..manifest.pages).for_each(|index| assembly.add(index, &page())));
+        let restored = timed("restore", || assembly.finish(&chain, 3)).expect("they are its own pages");
+        timed("leap, on the core thread", || ledger.leap(restored)).expect("it is of this chain");
+        assert_eq!(timed("hash afresh", || Image::new(ledger.snapshot())).manifest(), manifest);
+    } else if has("restore") {
         assert_eq!(earlier.manifest(), timed("hash afresh", || Image::new(ledger.snapshot())).manifest());
         let pages = timed("serve", || Vec::from_iter(earlier.pages(0).map(|page| page.encode())));
         println!("{} pages, {} MB", pages.len(), pages.iter().map(Vec::len).sum::<usize>() / 1_000_000);

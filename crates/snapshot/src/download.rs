@@ -44,7 +44,8 @@ pub struct Download {
     manifest: Manifest,
     /// How long a request may take.
     timeout: Duration,
-    pages: Vec<Vec<u8>>,
+    /// Those that have come and not been taken, each with its index.
+    pages: Vec<(u32, Vec<u8>)>,
     pages_held: u32,
     groups: BTreeMap<GroupId, Group>,
     /// Each group is in one of these two.
@@ -63,7 +64,7 @@ impl Download {
         let padding = merkle::depth(manifest.pages as usize)..usize::from(tier) * TIER_LEVELS;
         let top = padding.fold(manifest.root, |hash, _| merkle::node(&hash, &Hash::ZERO));
         let (groups, unasked, asked, sources, pacer, burst) = Default::default();
-        let pages = vec![Vec::new(); manifest.pages as usize];
+        let pages = Vec::new();
         let mut download = Self {
             manifest,
             timeout,
@@ -101,9 +102,9 @@ impl Download {
         self.groups.is_empty()
     }
 
-    /// The pages, for [`crate::restore`].
-    pub fn into_pages(self) -> Vec<Vec<u8>> {
-        self.pages
+    /// The pages that have come since the last call, each with its index, for an [`crate::Assembly`].
+    pub fn take_pages(&mut self) -> impl Iterator<Item = (u32, Vec<u8>)> {
+        self.pages.drain(..)
     }
 
     /// The requests to send now. `draw` gives up to so many peers at random. To be called on every tick.
@@ -175,7 +176,8 @@ impl Download {
         match fragment.tier.checked_sub(1) {
             Some(below) => self.want((below, fragment.index), fragment.hashes()),
             None => {
-                (self.pages[fragment.index as usize], self.pages_held) = (fragment.bytes, self.pages_held + 1)
+                self.pages.push((fragment.index, fragment.bytes));
+                self.pages_held += 1;
             }
         }
         Ok(())

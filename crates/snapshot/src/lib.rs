@@ -2,9 +2,8 @@
 //!
 //! An [`Image`] is the ledger at one height, as pages under a Merkle root. A [`Tally`] gathers attestations of that root
 //! until they make a certificate. With only the certificate, a [`Download`] fetches the pages from peers who may lie, and
-//! [`restore`] makes a ledger of them. A follower fetches them in [`Bundle`]s instead.
+//! an [`Assembly`] makes a ledger of them. A follower fetches them in [`Bundle`]s instead.
 
-mod bundle;
 mod download;
 mod image;
 mod message;
@@ -15,10 +14,10 @@ mod sources;
 mod tally;
 mod work;
 
-pub use bundle::Bundle;
 pub use download::{Download, Lie};
 pub use image::{Certified, Image};
 pub use message::{Attestation, Fragment, Message, Request};
-pub use restore::restore;
+pub use restore::{Assembly, restore};
 pub use tally::{Attestations, Tally};
+pub use tidewater_chain::Bundle;
 pub use work::{Done, Work};

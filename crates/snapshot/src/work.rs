@@ -2,10 +2,10 @@
 
 use std::sync::Arc;
 
-use tidewater_chain::{Header, Manifest, SnapshotCertificate, ValidatorId, Verifier};
-use tidewater_ledger::{Ledger, OpeningError, Snapshot};
+use tidewater_chain::{Header, SnapshotCertificate, ValidatorId, Verifier};
+use tidewater_ledger::{OpeningError, Restored, Snapshot};
 
-use crate::{Attestations, Certified, Image, restore};
+use crate::{Assembly, Attestations, Certified, Image};
 
 /// A job for a thread that nothing waits for.
 pub enum Work {
@@ -16,7 +16,7 @@ pub enum Work {
     /// Check a certificate from this peer.
     Check(ValidatorId, Box<SnapshotCertificate>),
     /// Make a ledger of these pages, with this seed.
-    Restore(Box<Manifest>, Vec<Vec<u8>>, u64),
+    Restore(Box<Assembly>, u64),
 }
 
 /// What came of some [`Work`].
@@ -29,7 +29,7 @@ pub enum Done {
     /// There is none, because of these peers.
     Forged(Vec<ValidatorId>),
     /// The ledger.
-    Restored(Box<Ledger>),
+    Restored(Box<Restored>),
     /// The pages name an epoch change whose proof must be fetched first.
     UnknownEpoch,
     /// The certified pages for this block are no ledger.
@@ -41,11 +41,11 @@ pub enum Done {
 impl Work {
     /// Does it.
     pub fn run(self, verifier: &dyn Verifier) -> Done {
-        self.run_paced(verifier, &mut || {})
+        self.run_paced(verifier, &mut |_| {})
     }
 
-    /// The same. While it makes an image, which all validators do at once, it often calls `rest`.
-    pub fn run_paced(self, verifier: &dyn Verifier, rest: &mut dyn FnMut()) -> Done {
+    /// The same. While it makes an image, which all validators do at once, it often calls `rest` with the share that is done.
+    pub fn run_paced(self, verifier: &dyn Verifier, rest: &mut dyn FnMut(f32)) -> Done {
         match self {
             Self::Hash(snapshot, earlier, retired) => {
                 drop(retired);
@@ -58,11 +58,14 @@ impl Work {
                 Done::Certified(certificate)
             }
             Self::Check(from, _) => Done::Forged(vec![from]),
-            Self::Restore(manifest, pages, seed) => match restore(verifier.chain(), &manifest, pages, seed) {
-                Ok(ledger) => Done::Restored(Box::new(ledger)),
-                Err(OpeningError::UnknownEpoch) => Done::UnknownEpoch,
-                Err(_) => Done::Unsound(Box::new(manifest.header)),
-            },
+            Self::Restore(assembly, seed) => {
+                let header = assembly.manifest().header;
+                match assembly.finish(verifier.chain(), seed) {
+                    Ok(restored) => Done::Restored(Box::new(restored)),
+                    Err(OpeningError::UnknownEpoch) => Done::UnknownEpoch,
+                    Err(_) => Done::Unsound(Box::new(header)),
+                }
+            }
         }
     }
 }
@@ -73,7 +76,7 @@ impl std::fmt::Debug for Work {
             Self::Hash(snapshot, ..) => write!(f, "Hash(height {})", snapshot.tip().height),
             Self::Certify(_) => write!(f, "Certify"),
             Self::Check(from, certificate) => write!(f, "Check(height {} from {from})", certificate.height()),
-            Self::Restore(manifest, ..) => write!(f, "Restore(height {})", manifest.header.height),
+            Self::Restore(it, _) => write!(f, "Restore(height {})", it.manifest().header.height),
         }
     }
 }

@@ -3,18 +3,18 @@
 use std::sync::{Arc, LazyLock};
 use std::time::Duration;
 
-use rand::seq::IndexedRandom;
+use rand::seq::{IndexedRandom, SliceRandom};
 use rand::{Rng, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 use tidewater_chain::testing::{ACCOUNTS, TestChain};
 use tidewater_chain::{
-    AccountNumbers, Address, Batch, Block, Body, Chain, Change, Genesis, Hash, Height, MAX_MESSAGE_BYTES,
-    Page, Parameter, Payment, Reference, Signature, Signer, Transfer, ValidatorId,
+    AccountNumbers, Accounts, Address, Allocation, Batch, Block, Body, Chain, Change, Genesis, Hash, Height,
+    MAX_MESSAGE_BYTES, Page, Parameter, Payment, Reference, Signature, Signer, Transfer, ValidatorId,
 };
 use tidewater_ledger::Ledger;
 use tidewater_rotor::Time;
 use tidewater_snapshot::{
-    Attestation, Bundle, Certified, Download, Image, Lie, Message, Tally, Work, restore,
+    Assembly, Attestation, Bundle, Certified, Download, Image, Lie, Message, Tally, Work, restore,
 };
 
 static TEST: LazyLock<TestChain> = LazyLock::new(|| TestChain::new(&[1; 5]));
@@ -74,6 +74,13 @@ impl World {
 
 fn pages(image: &Image) -> Vec<Vec<u8>> {
     image.pages(0).map(|page| page.encode()).collect()
+}
+
+/// In the order of their indexes. One that came twice would be there twice.
+fn fetched(mut download: Download) -> Vec<Vec<u8>> {
+    let mut pages = Vec::from_iter(download.take_pages());
+    pages.sort();
+    pages.into_iter().map(|(_, page)| page).collect()
 }
 
 fn attestation(image: &Image, signer: ValidatorId) -> Attestation {
@@ -227,7 +234,7 @@ fn a_new_account_has_only_a_few_anchored_pages_hashed_again() {
             world.step(1);
         }
         let (work, mut steps) = (Work::Hash(world.ledger.snapshot().into(), Some(earlier.into()), vec![]), 0);
-        work.run_paced(&*world.chain, &mut || steps += 1);
+        work.run_paced(&*world.chain, &mut |_| steps += 1);
         steps
     };
     assert!(steps(2) > 5 && steps(3) <= 2, "{} and {}", steps(2), steps(3));
@@ -340,7 +347,7 @@ fn a_download_survives_liars_and_loss_and_blames_only_for_forgeries() {
                 }
             }
         }
-        assert_eq!(download.into_pages(), pages(&image));
+        assert_eq!(fetched(download), pages(&image));
     }
 }
 
@@ -360,7 +367,7 @@ fn a_download_gets_through_queues_that_drop_every_long_answer() {
                 }
             }
         }
-        assert_eq!(download.into_pages(), pages(&image));
+        assert_eq!(fetched(download), pages(&image));
     }
 }
 
@@ -378,9 +385,10 @@ fn bundles_hold_every_page_and_open_only_in_their_own_place() {
     for (blocks, tries, count) in [(0, 0, 1), (40, 2_000, 3)] {
         let image = World::new(0).image_after(blocks, tries);
         let manifest = image.manifest();
-        let bundles = Vec::from_iter((0..).map_while(|index| Bundle::of(&image, index)));
+        let bundles = Vec::from_iter((0..).map_while(|index| image.bundle(index)));
         assert!(bundles.len() >= count && bundles.len() == Bundle::count(&manifest) as usize);
-        let open = |bundle: &Bundle, index| Bundle::open(&bundle.encode(), &manifest, index);
+        let open =
+            |bundle: &Bundle, index| Bundle::open(&bundle.encode(), &manifest, index).map(|it| it.pages);
         let opened = bundles.iter().zip(0..).flat_map(|(bundle, index)| open(bundle, index).unwrap());
         assert_eq!(Vec::from_iter(opened), pages(&image));
         for (bundle, index) in bundles.iter().zip(0..) {
@@ -430,4 +438,66 @@ fn frozen_accounts_come_back_from_the_pages_and_add_none_while_there_are_none() 
         restore(&TEST.chain, &image.manifest(), pages, 2).unwrap().snapshot().freezes().list(),
         frozen
     );
+}
+
+/// Its rows fill two chunks and a part of a third.
+fn with_large_genesis() -> (Arc<Chain>, Vec<Allocation>) {
+    let small =
+        (0..9000u32).map(|it| Allocation { address: Address(Hash::of(&[&it.to_le_bytes()]).0), balance: 5 });
+    let allocations = Vec::from_iter(TEST.allocations.iter().copied().chain(small));
+    let accounts = Accounts::of(allocations.iter().copied()).unwrap();
+    let genesis = Genesis { protocol: 3, accounts, ..TEST.chain.genesis().clone() };
+    (Chain::reopen(genesis).unwrap().into(), allocations)
+}
+
+fn assembled(image: &Image, onto: &Ledger) -> Assembly {
+    let (mut assembly, mut pages) =
+        (Assembly::onto(onto, image.manifest()), Vec::from_iter((0..).zip(pages(image))));
+    pages.shuffle(&mut ChaCha8Rng::seed_from_u64(image.height()));
+    pages.iter().for_each(|(index, page)| assembly.add(*index, page));
+    assembly
+}
+
+#[test]
+fn a_ledger_that_leaps_goes_on_as_the_snapshots_own_however_far_it_had_come_and_its_views_hold_still() {
+    let (chain, allocations) = with_large_genesis();
+    let open = |seed| Ledger::genesis(&chain, allocations.clone(), seed).unwrap();
+    for (before, meanwhile, is_viewed) in [(0, 0, false), (0, 0, true), (10, 120, false), (100, 30, true)] {
+        let known = allocations.iter().map(|it| it.address).collect();
+        let mut world =
+            World { chain: chain.clone(), ledger: open(1), known, rng: ChaCha8Rng::seed_from_u64(1) };
+        let (blocks, mut ledger) = (Vec::from_iter((0..200).map(|_| world.step(40))), open(2));
+        let image = Image::new(world.ledger.snapshot());
+        // Rows that were written under a view keep their links after it is gone.
+        let early = ledger.snapshot();
+        blocks[..before].iter().for_each(|it| ledger.finalize(it).unwrap());
+        let assembly = assembled(&image, &ledger);
+        blocks[before..][..meanwhile].iter().for_each(|it| ledger.finalize(it).unwrap());
+        drop(early);
+        let view = is_viewed.then(|| Image::new(ledger.snapshot())).map(|it| (pages(&it), it));
+        ledger.leap(assembly.finish(&chain, 3).unwrap()).unwrap();
+        for _ in 0..8 {
+            let totals = |it: &Ledger| {
+                (it.supply(), it.account_count(), it.footprint(), Image::new(it.snapshot()).manifest())
+            };
+            assert_eq!(totals(&ledger), totals(&world.ledger));
+            assert!(world.known.iter().all(|it| ledger.balance(it) == world.ledger.balance(it)));
+            (0..10).for_each(|_| ledger.finalize(&world.step(40)).unwrap());
+        }
+        assert!(view.is_none_or(|(held, view)| pages(&view) == held));
+    }
+}
+
+#[test]
+fn a_ledger_with_other_addresses_for_the_genesiss_numbers_does_not_leap_and_stays_as_it_was() {
+    let (chain, mut allocations) = with_large_genesis();
+    let image = Image::new(Ledger::genesis(&chain, allocations.clone(), 1).unwrap().snapshot());
+    allocations.swap(300, 8000);
+    let accounts = Accounts::of(allocations.iter().copied()).unwrap();
+    let other = Chain::reopen(Genesis { accounts, ..chain.genesis().clone() }).unwrap();
+    let mut ledger = Ledger::genesis(&other, allocations, 2).unwrap();
+    let before = Image::new(ledger.snapshot()).manifest();
+    assert!(ledger.leap(assembled(&image, &ledger).finish(&chain, 3).unwrap()).is_err());
+    assert_eq!(Image::new(ledger.snapshot()).manifest(), before);
+    assert!(assembled(&image, &ledger).finish(&chain, 3).unwrap().into_ledger().is_err());
 }

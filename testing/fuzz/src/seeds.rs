@@ -105,7 +105,7 @@ pub(crate) static IMAGE: LazyLock<Image> = LazyLock::new(|| {
 });
 
 pub(crate) fn bundles() -> Vec<Vec<u8>> {
-    Bundle::of(&IMAGE, 0).iter().map(Bundle::encode).collect()
+    IMAGE.bundle(0).iter().map(Bundle::encode).collect()
 }
 
 pub(crate) fn frames() -> Vec<Vec<u8>> {

@@ -4,6 +4,7 @@ mod addresses;
 mod arbitrary;
 mod attacks;
 mod balances;
+mod books;
 mod certificates;
 mod encodings;
 mod epochs;

@@ -91,7 +91,7 @@ impl Pool {
                     let chain = verifier.chain();
                     let mut pace =
                         Pace::new(Instant::now(), chain.present_rules().time_of(chain.snapshot_blocks()));
-                    Outcome::Snapshot(work.run_paced(verifier, &mut || pace.rest()))
+                    Outcome::Snapshot(work.run_paced(verifier, &mut |done| pace.rest(done)))
                 }
                 job => job.run(verifier),
             };

@@ -162,6 +162,6 @@ async fn a_snapshot_comes_over_http_and_makes_the_same_ledger() {
             break (certificate.manifest, reply.into_body());
         }
     };
-    let pages = Bundle::open(&bundle, &manifest, 0).unwrap();
+    let pages = Bundle::open(&bundle, &manifest, 0).unwrap().pages;
     assert_eq!(restore(&chain, &manifest, pages, 0).unwrap().balance(&address), balance);
 }

@@ -59,7 +59,6 @@ use self::parameters::Known;
 use self::proposals::Proposals;
 use self::room::{Room, SMALL_BYTES};
 pub use self::server::{Listener, Server, raise_file_limit};
-pub use self::snapshots::SNAPSHOT_LOAN;
 use self::upload::Upload;
 use self::watchlists::Watchlists;
 use crate::desk::Desk;

@@ -1,4 +1,4 @@
-//! Certified snapshots, for a follower to start from.
+//! Certified snapshots, for an auditor to save or a follower to start from.
 
 use std::cmp::Reverse;
 use std::collections::BTreeMap;
@@ -23,8 +23,6 @@ use super::failure::Reply;
 /// holds up no block for long, even from the same address.
 pub(super) const BUNDLES_WAITING: usize = 6;
 
-/// For so long after its first bundle was asked for, a snapshot can be fetched even if the validator has gone on to later ones.
-pub const SNAPSHOT_LOAN: Duration = Duration::from_secs(120);
 /// Beyond the validator's own snapshots. Each can come to hold as much memory as the ledger.
 const MOST_LOANS: usize = 2;
 /// There may be more while they have no more bundles than this together, which is about 70 MB.
@@ -60,8 +58,9 @@ impl Loans {
         let Book { room_bundles, lent, sent_at } = &mut *self.0.lock();
         let find_in = |images: &[Arc<Image>], height| images.iter().find(|it| it.height() == height).cloned();
         if find_in(lent, height).is_none() {
-            lent.push(find_in(shelf, height)?);
-            tokio::spawn(self.clone().end_later(height));
+            let image = find_in(shelf, height)?;
+            tokio::spawn(self.clone().end_after(Bundle::loan(&image.manifest()), height));
+            lent.push(image);
         }
         sent_at.retain(|_, at| at.elapsed() < DEMAND_SPAN);
         let demand = |height| sent_at.range((height, 0)..=(height, u32::MAX)).count();
@@ -84,26 +83,26 @@ impl Loans {
         self.0.lock().sent_at.insert((height, index), Instant::now());
     }
 
-    async fn end_later(self, height: Height) {
-        sleep(SNAPSHOT_LOAN).await;
+    async fn end_after(self, loan: Duration, height: Height) {
+        sleep(loan).await;
         let ended = Vec::from_iter(self.0.lock().lent.extract_if(.., |it| it.height() == height));
         spawn_blocking(|| drop(ended));
     }
 }
 
-/// The certificate of the latest snapshot that this validator can serve.
+/// The certificate of the latest snapshot that this node can serve.
 #[utoipa::path(get, path = "/v1/snapshots/latest", tag = "chain",
     responses((status = 200, description = "The manifest, and who has attested to it", body = SnapshotCertificate)))]
 pub(super) async fn latest_snapshot(State(api): Shared) -> Reply<Json<SnapshotCertificate>> {
-    let latest = api.node.backend.snapshots().await?.into_iter().next();
+    let latest = api.node.backend.latest_snapshot().await?;
     let lacking =
-        || Problem::new(Code::NotFound, "no certified snapshot is here; ask a validator, or in a minute");
-    Ok(Json(latest.ok_or_else(lacking)?.certificate))
+        || Problem::new(Code::NotFound, "no certified snapshot is here; ask another node, or in a minute");
+    Ok(Json(latest.ok_or_else(lacking)?))
 }
 
 /// 512 pages of a snapshot, with their path to its root.
 ///
-/// A validator keeps a snapshot for about a replay window, or for up to two minutes while it is being fetched.
+/// A validator keeps a snapshot for about a replay window, or while it is being fetched: for two minutes, or as long as 8 MB/s takes.
 #[utoipa::path(get, path = "/v1/snapshots/{height}/{index}", tag = "chain",
     params(("height" = u64, Path), ("index" = u32, Path, maximum = 4_294_967_295_u32)),
     responses((status = 200, description = "The bundle", content(("application/octet-stream")))))]
@@ -117,15 +116,22 @@ pub(super) async fn bundle(
         api.loans.find(height, &images).filter(|it| index < Bundle::count(&it.manifest())).ok_or_else(lacking)
     };
     // The work waits for its share of the line, so that asking and leaving costs nothing. Only a loan keeps a snapshot meanwhile.
-    image().await?;
+    let is_relayed = api.node.backend.is_follower();
+    if !is_relayed {
+        image().await?;
+    }
     let turn = api.bundle_turns.enter().await?;
     let room = api.room.reserve().await?;
     api.upload.wait_to_send(Bundle::BYTES).await;
     drop(turn);
-    api.loans.on_sent(height, index);
-    let image = image().await?;
-    let bytes = spawn_blocking(move || Some(Bundle::of(&image, index)?.encode())).await;
-    let bytes = api.room.hold(bytes.ok().flatten().ok_or_else(lacking)?, Some(room))?;
+    let bytes = if is_relayed {
+        api.node.backend.relay_bundle(height, index).await?.map(|it| it.encode())
+    } else {
+        api.loans.on_sent(height, index);
+        let image = image().await?;
+        spawn_blocking(move || Some(image.bundle(index)?.encode())).await.ok().flatten()
+    };
+    let bytes = api.room.hold(bytes.ok_or_else(lacking)?, Some(room))?;
     Ok(([(CONTENT_TYPE, BINARY)], bytes).into_response())
 }
 

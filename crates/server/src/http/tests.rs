@@ -120,7 +120,7 @@ async fn a_snapshot_that_is_being_fetched_outlasts_its_time_on_the_shelf_but_not
     for status in [200, 200, 404] {
         assert_eq!(scene.ask(Asker::default(), "/v1/snapshots/1/0", None).await.status(), status);
         scene.backend.shelf.lock().clear();
-        sleep(SNAPSHOT_LOAN * 2 / 3).await;
+        sleep(Duration::from_secs(120) * 2 / 3).await;
     }
 }
 

@@ -7,7 +7,7 @@ use tidewater_chain::{
     Batch, Block, BlockId, BlockKind, Claim, EpochChange, EpochRecord, Finality, Header, HistoryPeaks,
     PartId, Record, SliceHeader, Slot, Window,
 };
-use tidewater_ledger::{Ledger, Rejection};
+use tidewater_ledger::{Ledger, OpeningError, Rejection, Restored};
 use tidewater_rotor::Contents;
 use tidewater_votor::Votor;
 
@@ -378,11 +378,12 @@ impl Executor {
     }
 
     /// Takes a ledger whose tip is final and above ours, and forgets all up to that.
-    pub(crate) fn leap(&mut self, cx: &Context, ledger: Ledger) {
-        self.held.advance(ledger.tip().id(&cx.chain.id()));
+    pub(crate) fn leap(&mut self, cx: &Context, restored: Restored) -> Result<(), OpeningError> {
+        self.ledger.leap(restored)?;
+        self.held.advance(self.ledger.tip().id(&cx.chain.id()));
         self.held.undo_executions();
-        self.history = History::at(ledger.tip().height);
-        self.ledger = ledger;
+        self.history = History::at(self.ledger.tip().height);
+        Ok(())
     }
 
     /// Keeps `block` in place of the copy that we hold, for one is enough.

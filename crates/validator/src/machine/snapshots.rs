@@ -18,7 +18,10 @@ impl Validator {
         }
         let Self { cx, peers, snapshots, repair, .. } = self;
         match message {
-            Message::Want(request) => repair.want_snapshot(cx, snapshots, from, request),
+            Message::Want(request) => {
+                snapshots.on_wanted(cx, request.height);
+                repair.want_snapshot(cx, snapshots, from, request)
+            }
             Message::WantCertificate(height) => {
                 if cx.now >= self.tip_since + cx.timing.stall {
                     snapshots.on_wanted_in_a_stall(cx, self.blocks.ledger().tip().height);
@@ -69,14 +72,18 @@ impl Validator {
     pub(super) fn leap_if_due(&mut self) {
         // Blocks may have come as far meanwhile.
         let tip = self.ledger().tip().height;
-        let Some(ledger) = self.snapshots.poll_restored(&self.cx).filter(|it| it.tip().height > tip) else {
+        let Some(restored) = self.snapshots.poll_restored(&self.cx).filter(|it| it.tip().height > tip) else {
             return;
         };
+        let block = restored.tip().id(&self.cx.chain.id());
+        if self.blocks.executor.leap(&self.cx, *restored).is_err() {
+            return self.halt(Halt::Diverged(block));
+        }
+        let ledger = self.blocks.ledger();
         (self.cx.tip_slot, self.tip_since) = (ledger.tip().slot, self.cx.now);
         self.cx.effects.push(Command::Leap(Box::new(ledger.snapshot())));
         self.cx.effects.count(Counter::SnapshotsJoined, 1);
-        self.forwarder.on_leap(&mut self.cx, &ledger);
-        self.blocks.executor.leap(&self.cx, *ledger);
+        self.forwarder.on_leap(&mut self.cx, ledger);
         self.committer.on_leap();
         self.on_new_tip();
     }

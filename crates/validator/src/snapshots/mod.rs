@@ -4,6 +4,7 @@
 //! one out, and if too many do, it is not certified.
 
 mod joiner;
+mod loan;
 mod round;
 #[cfg(test)]
 mod tests;
@@ -11,10 +12,11 @@ mod tests;
 use std::sync::Arc;
 
 use tidewater_chain::{Header, Height, Manifest, SnapshotCertificate, ValidatorId};
-use tidewater_ledger::Ledger;
+use tidewater_ledger::{Ledger, Restored};
 use tidewater_snapshot::{Attestation, Certified, Done, Fragment, Image, Message, Request, Tally, Work};
 
 use self::joiner::Joiner;
+use self::loan::Loan;
 use self::round::Round;
 use crate::context::Context;
 use crate::policy::snapshots::STALLS_FOR_A_SNAPSHOT;
@@ -24,6 +26,9 @@ use crate::{Command, Counter, Forged, Job, Time};
 /// Once two later ones have come due, a snapshot is given up if the ledger has spent this much memory on keeping it as it was.
 /// At 48,000 transfers a second that takes about eight minutes.
 const MAX_UPKEEP_BYTES: usize = 1 << 29;
+
+/// With fewer accounts, all are hashed in about 15 ms.
+const LEAST_TO_HASH_AHEAD: usize = 1 << 16;
 
 /// What the other components need to know.
 pub(crate) enum Output {
@@ -47,6 +52,9 @@ pub(crate) struct Snapshots {
     own: Own,
     /// Our last two that were certified, the newer first. Those who began to fetch the older have time to finish.
     shelf: Vec<Certified>,
+    loan: Loan,
+    /// What the next is made from while the shelf is empty.
+    base: Option<Arc<Image>>,
     /// One that an earlier life has saved, while the shelf is empty. It may be old, so it is only for peers.
     loaded: Option<Box<Certified>>,
     is_loading: bool,
@@ -64,6 +72,13 @@ pub(crate) struct Snapshots {
 
 /// Questions.
 impl Snapshots {
+    /// One who `has_log` at height 0 is launching the chain. It hashes the genesis now, which takes seconds, so that not all do at
+    /// once while payments wait.
+    pub(crate) fn new(ledger: &Ledger, has_log: bool) -> Self {
+        let is_due = has_log && ledger.tip().height == 0 && ledger.account_count() >= LEAST_TO_HASH_AHEAD;
+        Self { base: is_due.then(|| Arc::new(Image::new(ledger.snapshot()))), ..Self::default() }
+    }
+
     pub(crate) fn shelf(&self) -> &[Certified] {
         &self.shelf
     }
@@ -80,6 +95,7 @@ impl Snapshots {
             .iter()
             .chain(self.loaded.as_deref())
             .map(|it| &*it.image)
+            .chain(self.loan.image())
             .find(|image| image.height() == height)
     }
 
@@ -115,6 +131,7 @@ impl Snapshots {
             |it: &Certified| it.image.height() + interval >= height || it.image.upkeep_bytes() <= most_upkeep;
         if height < self.best_height() {
             // So far behind, no vote waits while this thread frees them.
+            drop((self.base.take(), self.loan.review(cx, height, Vec::new())));
             return self.shelf.retain(is_kept);
         }
         let uncertified = match std::mem::replace(&mut self.own, Own::Hashing) {
@@ -123,9 +140,17 @@ impl Snapshots {
             Own::Attesting(image, _) => Some(image),
         };
         let kept = usize::from(self.shelf.first().is_some_and(is_kept));
-        let retired = self.shelf.drain(kept..).map(|it| it.image).chain(uncertified).collect();
-        let earlier = self.shelf.first().map(|it| it.image.clone());
+        let mut retired = self.loan.review(cx, height, self.shelf.drain(kept..).map(|it| it.image).collect());
+        retired.extend(uncertified);
+        let earlier = self.shelf.first().map(|it| it.image.clone()).or(self.base.take());
         cx.effects.run(Job::Snapshot(Work::Hash(Box::new(ledger.snapshot()), earlier, retired)));
+    }
+
+    /// A peer asks for a part of the snapshot at `height`.
+    pub(crate) fn on_wanted(&mut self, cx: &Context, height: Height) {
+        if self.image(height).is_some() {
+            self.loan.on_wanted(cx.now, height);
+        }
     }
 
     /// A peer wants a snapshot, and our ledger stands at `tip`. The chain may be waiting for that peer, and then makes no new one.
@@ -207,7 +232,7 @@ impl Snapshots {
     }
 
     /// A certified ledger, to go on from.
-    pub(crate) fn poll_restored(&mut self, cx: &Context) -> Option<Box<Ledger>> {
+    pub(crate) fn poll_restored(&mut self, cx: &Context) -> Option<Box<Restored>> {
         self.joiner.poll(cx)
     }
 
@@ -240,6 +265,8 @@ impl Snapshots {
             cx.effects.run(Job::Snapshot(work));
         }
         self.joiner.tick(cx, view, self.best.as_ref(), is_cut_short);
+        // It would hold the rows that a leap frees.
+        self.base.take_if(|_| !self.joiner.is_idle());
         self.best.take_if(|it| self.joiner.has_given_up(it.height()));
     }
 

@@ -23,6 +23,7 @@ mod hasty_leavers;
 mod hidden_parent;
 mod junk_ahead;
 mod known_issues;
+mod large_snapshot;
 mod late_outcome;
 mod long_stretch;
 mod losing_block;

@@ -2,6 +2,7 @@
 
 mod barriers;
 mod changes;
+mod closing;
 mod faults;
 mod history;
 mod identities;
