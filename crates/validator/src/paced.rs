@@ -29,7 +29,7 @@ struct Round {
 impl Paced {
     /// Begins to send `messages` to all. In a small committee that is also the end of it.
     pub(crate) fn send(&mut self, cx: &mut Context, peers: &Peers, messages: Vec<Message>) {
-        let to = peers.reachable(cx).collect();
+        let to = peers.reachable(cx, peers.all()).collect();
         let mut round = Round { messages, to, sent: 0, arrives_by: cx.now + cx.timing.longest_way };
         if !round.to.is_empty() && round.advance(cx, peers) {
             self.rounds.push(round);

@@ -40,7 +40,7 @@ pub(crate) fn relay(cx: &mut Context, peers: &Peers, consensus: &Consensus, run:
     let leader = if is_one_slot { cx.chain.leader(slot) } else { cx.me };
     let next = cx.leader(consensus.next_live_window(cx, peers, consensus.votor().ready_window()));
     let first = Some(next).filter(|&next| next != cx.me && next != leader);
-    let rest = peers.reachable(cx).filter(|&peer| peer != leader && peer != next);
+    let rest = peers.reachable(cx, peers.quorum_first()).filter(|&peer| peer != leader && peer != next);
     let to: Arc<[_]> = first.into_iter().chain(rest).collect();
     let messages: Vec<_> = run.into_iter().map(|piece| Message::Piece(Box::new(piece))).collect();
     cx.effects.count(Counter::RelayBytes, messages.iter().map(Message::size).sum::<usize>() * to.len());

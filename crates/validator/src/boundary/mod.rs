@@ -25,6 +25,7 @@ pub use self::intents::{IntentStage, IntentStanding, Wishes};
 use self::lineage::Lineage;
 pub use self::message::{Document, EpochMessage};
 use self::peaks::PeaksQuery;
+use crate::consensus::collectors::{self, Round};
 use crate::context::Context;
 use crate::view::View;
 use crate::{Halt, Job, Message, Time};
@@ -332,7 +333,7 @@ impl Boundary {
         leader: ValidatorId,
     ) {
         let is_asked = !cx.has_collectors(view.committee())
-            || crate::consensus::collectors::include_us(cx, proof.boundary.slot);
+            || collectors::include_us(cx, proof.boundary.slot, Round::First);
         let to = view.peers.with_gossip(cx, Vec::from_iter(is_asked.then_some(leader)));
         cx.effects.send_all(to, vec![Message::Epoch(EpochMessage::End(proof.clone()))]);
         self.end = Some(proof);

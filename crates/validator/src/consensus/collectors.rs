@@ -13,9 +13,35 @@ use super::outlook::Outlook;
 use crate::context::Context;
 use crate::peers::Peers;
 use crate::policy::consensus::{
-    BUNDLE_COLLECTORS, BUNDLE_STAGGER_SLOTS, BUNDLED_SLOTS, CERTIFICATE_COPIES, SEAL_COPIES, SURE_COPIES,
+    BUNDLE_COLLECTORS, BUNDLE_STAGGER_SLOTS, BUNDLED_SLOTS, CERTIFICATE_COPIES, FINAL_COLLECTORS_ONE_IN,
+    SEAL_COPIES, SURE_COPIES,
 };
 use crate::{Message, Recipients, Time};
+
+/// What is collected. A region that has no collector gets the sum by a detour, so what only large regions wait for needs fewer.
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+pub(crate) enum Round {
+    /// Words, pre-votes, and notar and skip votes. They make the certificates that the smallest regions wait for, and they tell
+    /// the coming leaders who is here.
+    First,
+    /// Final votes. They come before a one-round certificate only in the large regions, or while a fifth is away.
+    Second,
+}
+
+impl Round {
+    pub(super) fn of(vote: Vote) -> Self {
+        if matches!(vote, Vote::Final(_)) { Self::Second } else { Self::First }
+    }
+
+    /// How many of the coming leaders collect it.
+    fn seats(self, cx: &Context) -> u64 {
+        let all = u64::from(cx.tuning.vote_collectors);
+        match self {
+            Self::First => all,
+            Self::Second => all.div_ceil(FINAL_COLLECTORS_ONE_IN),
+        }
+    }
+}
 
 #[derive(Debug, Default)]
 pub(super) struct Collectors {
@@ -39,7 +65,9 @@ impl Collectors {
         for votes in votes.chunk_by(|a, b| Window::of(a.vote.slot()) == Window::of(b.vote.slot())) {
             // However few collect, the next leader is to see for itself which block it must build on.
             let slot = votes[votes.len() - 1].vote.slot();
-            let to = ValidatorSet::from_iter(seats(cx, slot).chain([cx.chain.leader(slot + 1)]));
+            let is_second = votes.iter().all(|it| Round::of(it.vote) == Round::Second);
+            let round = if is_second { Round::Second } else { Round::First };
+            let to = ValidatorSet::from_iter(seats(cx, slot, round).chain([cx.chain.leader(slot + 1)]));
             cx.effects.send_all(Recipients::Many(in_order(cx, peers, &to)), Message::votes(votes));
         }
         self.entrusted.extend(votes.iter().map(|&signed| (cx.now, signed)));
@@ -80,13 +108,13 @@ fn is_routine(cx: &Context, outlook: Outlook, vote: Vote) -> bool {
     }
 }
 
-fn seats(cx: &Context, slot: Slot) -> impl Iterator<Item = ValidatorId> {
-    cx.coming_leaders(slot, cx.tuning.vote_collectors.into())
+fn seats(cx: &Context, slot: Slot, round: Round) -> impl Iterator<Item = ValidatorId> {
+    cx.coming_leaders(slot, round.seats(cx))
 }
 
-/// Those who collect the votes of `slot`, without us.
+/// Those who collect the first round of `slot`, without us. They include those of the second.
 pub(crate) fn of(cx: &Context, peers: &Peers, slot: Slot) -> Arc<[ValidatorId]> {
-    in_order(cx, peers, &seats(cx, slot).collect())
+    in_order(cx, peers, &seats(cx, slot, Round::First).collect())
 }
 
 /// One that trails is left out. Its seat stays empty, as a dead one's does, for not all know of it.
@@ -98,36 +126,37 @@ fn in_order(cx: &Context, peers: &Peers, seated: &ValidatorSet) -> Arc<[Validato
 /// To whom our word goes. A collector's also brings the seal to some near it, for the leader takes 30 ms to send it to 1,200.
 pub(crate) fn hearers(cx: &Context, committee: &Committee, peers: &Peers, slot: Slot) -> Arc<[ValidatorId]> {
     let collectors = of(cx, peers, slot);
-    if !cx.has_long_fan_outs(committee) || !include_us(cx, slot) {
+    if !cx.has_long_fan_outs(committee) || !include_us(cx, slot, Round::First) {
         return collectors;
     }
-    let count = peers.all().len() * SEAL_COPIES / usize::from(cx.tuning.vote_collectors);
+    let count = peers.all().len() * SEAL_COPIES / Round::First.seats(cx) as usize;
     let near = peers.nearest_first().iter().filter(|peer| !collectors.contains(peer));
     collectors.iter().chain(near.take(count)).copied().collect()
 }
 
-/// Everyone else, those first who will pass on the seal of `slot`.
+/// Everyone else, those first who will pass on the seal of `slot`, and then the nearest quorum.
 pub(crate) fn before_all(cx: &Context, committee: &Committee, peers: &Peers, slot: Slot) -> Recipients {
-    let seated: ValidatorSet = seats(cx, slot).filter(|_| cx.has_rounds(committee)).collect();
-    let mut all = peers.all().to_vec();
+    let seated: ValidatorSet = seats(cx, slot, Round::First).filter(|_| cx.has_rounds(committee)).collect();
+    let mut all = peers.quorum_first().to_vec();
     all.sort_by_key(|&peer| !seated.contains(peer));
     Recipients::Many(all.into())
 }
 
-pub(crate) fn include_us(cx: &Context, slot: Slot) -> bool {
-    seats(cx, slot).any(|collector| collector == cx.me)
+pub(crate) fn include_us(cx: &Context, slot: Slot, round: Round) -> bool {
+    seats(cx, slot, round).any(|collector| collector == cx.me)
 }
 
-/// To whom we send a certificate or a sum of words, if we collect for `slot`. The near ones are measured by stake, for
+/// To whom we send a certificate or a sum of words, if we collect that `round` of `slot`. The near ones are measured by stake, for
 /// liars may be most of the heads. A small region may have no collector of its own, so each far one has a few as well.
 pub(crate) fn audience(
     cx: &Context,
     committee: &Committee,
     peers: &Peers,
     slot: Slot,
+    round: Round,
 ) -> Option<Vec<ValidatorId>> {
-    (cx.has_collectors(committee) && include_us(cx, slot)).then(|| {
-        let mut left = committee.total() * CERTIFICATE_COPIES / u64::from(cx.tuning.vote_collectors);
+    (cx.has_collectors(committee) && include_us(cx, slot, round)).then(|| {
+        let mut left = committee.total() * CERTIFICATE_COPIES / round.seats(cx);
         let fits = |&peer: &ValidatorId| {
             let has_room = left > 0;
             left = left.saturating_sub(committee.stake(peer));
@@ -135,7 +164,7 @@ pub(crate) fn audience(
         };
         let near = peers.nearest_first().iter().copied().take_while(fits).count();
         let (near, far) = peers.nearest_first().split_at(near);
-        let seats = Vec::from_iter(seats(cx, slot));
+        let seats = Vec::from_iter(seats(cx, slot, round));
         let is_ours = |&&peer: &&ValidatorId| {
             (0..SURE_COPIES).any(|copy| seats[(usize::from(peer) + copy) % seats.len()] == cx.me)
         };

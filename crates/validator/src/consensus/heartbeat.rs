@@ -7,7 +7,7 @@ use std::time::Duration;
 use tidewater_chain::{Slot, ValidatorId, ValidatorSet, Window};
 use tidewater_votor::SKIP_AHEAD_WINDOWS;
 
-use super::collectors;
+use super::collectors::{self, Round};
 use super::outlook::Outlook;
 use crate::context::{Context, Lateness};
 use crate::paced::Paced;
@@ -74,7 +74,8 @@ impl Heartbeat {
         }
         self.trailing_at = cx.now + cx.timing.word_after_word;
         let slot = outlook.votor.ready_window().first();
-        if !cx.has_long_fan_outs(outlook.votor.committee()) || collectors::include_us(cx, slot) {
+        if !cx.has_long_fan_outs(outlook.votor.committee()) || collectors::include_us(cx, slot, Round::First)
+        {
             return to_all.send(cx, peers, vec![Message::Trailing]);
         }
         let leaders: ValidatorSet = cx.coming_leaders(slot, ANNOUNCED_WINDOWS).collect();

@@ -15,7 +15,7 @@ use rand::Rng;
 use tidewater_chain::{BlockId, Claim, SignedVote, Slot, ValidatorId, ValidatorSet, Vote, Window, quorum};
 use tidewater_votor::{SKIP_AHEAD_WINDOWS, Votor};
 
-use super::collectors;
+use super::collectors::{self, Round};
 use super::outlook::Outlook;
 use crate::context::Context;
 use crate::message::CLAIMS_PER_MESSAGE;
@@ -111,8 +111,10 @@ impl Recovery {
     fn lack_of_outcome(&self, cx: &Context, outlook: Outlook) -> Option<Lack> {
         let (&slot, _) = self.open.iter().find(|&(_, &at)| cx.now >= at + cx.spaced(cx.timing.patience))?;
         let ours = outlook.votor.votes_of(cx.me, slot).into_iter().map(|signed| signed.vote).max();
-        let gets_all_votes = || !outlook.relies_on_collectors(cx) || collectors::include_us(cx, slot);
-        Some(Lack { slot, awaited: ours.filter(|_| gets_all_votes()) })
+        let gets_all_votes = |&vote: &Vote| {
+            !outlook.relies_on_collectors(cx) || collectors::include_us(cx, slot, Round::of(vote))
+        };
+        Some(Lack { slot, awaited: ours.filter(gets_all_votes) })
     }
 }
 

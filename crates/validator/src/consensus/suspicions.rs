@@ -114,7 +114,8 @@ impl Suspicions {
         let window = Window::of(block.slot);
         let tally = self.windows.get_mut(&window)?;
         tally.sums.on_checked(cx, peers, block, finding).then(|| {
-            let audience = collectors::audience(cx, votor.committee(), peers, block.slot);
+            let audience =
+                collectors::audience(cx, votor.committee(), peers, block.slot, collectors::Round::First);
             tally.show(cx, peers, window, audience.unwrap_or_default());
             window
         })

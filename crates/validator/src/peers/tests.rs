@@ -218,9 +218,9 @@ fn a_large_committee_sends_nothing_to_peers_that_answer_no_pings_unless_they_are
                 to.as_slice().iter().filter(|&&it| it < running).for_each(|&it| peers.on_contact(cx.now, it));
             }
         }
-        let before = peers.reachable(&cx).count();
+        let before = peers.reachable(&cx, peers.all()).count();
         peers.on_contact(cx.now, validators - 1);
-        [before, peers.reachable(&cx).count()]
+        [before, peers.reachable(&cx, peers.all()).count()]
     };
     assert_eq!(reached(300, 240), [239, 240]);
     assert_eq!([reached(300, 170), reached(100, 80)], [[299; 2], [99; 2]]);
@@ -242,4 +242,22 @@ fn new_keys_inherit_neither_the_ban_nor_the_distance_of_their_id() {
         [1, 2].map(|it| (peers.is_banned(it), peers.presence.is_measured(it))),
         [(true, true), (false, false)]
     );
+}
+
+#[test]
+fn what_votes_wait_for_goes_first_to_the_nearest_quorum_that_is_up() {
+    let Bench { mut cx, mut peers, .. } = Bench::new(&[1; 10]);
+    let (start, stamp) = (cx.now, peers.stamp(cx.now));
+    for (region, round_trip_ms) in [(1..4, 10), (4..7, 90), (7..9, 220), (9..10, 300)] {
+        cx.now = start + Duration::from_millis(round_trip_ms);
+        region.for_each(|peer| peers.on_pong(&cx, peer, stamp, false));
+    }
+    peers.order(&mut cx);
+    assert_eq!(**peers.quorum_first(), [4, 5, 6, 1, 2, 3, 9, 7, 8]);
+    assert_eq!(**peers.all(), [9, 7, 8, 4, 5, 6, 1, 2, 3]);
+
+    [1, 4].into_iter().for_each(|dead| peers.measure(&mut cx, dead));
+    cx.now += cx.timing.remeasure + cx.timing.stall;
+    peers.order(&mut cx);
+    assert_eq!(**peers.quorum_first(), [7, 8, 4, 5, 6, 1, 2, 3, 9]);
 }
