@@ -94,6 +94,8 @@ A page called *attacked* tells of an attempt to break a design, and is listed af
 
 - [Checking 1,200 votes](vote-checking.md): verifying votes late and in sums
 - [Votes through collectors](vote-collectors.md): fewer datagrams in a large committee
+- [The nearest quorum first, and fewer collectors](nearest-quorum.md): the order of a fan-out, what lost, and why censors cost what they do
+- [The commit vote](commit-vote.md): a round fewer, which is safe in the model check and breaks the two seconds
 - [Why two thresholds of size remain](two-size-thresholds.md): one would cost a committee of 112 its slots under overload
 - [Fewer small messages to all](small-messages.md): 208 witnesses against 96 with a reserve, and votes that go to all only when they must; partly *replaced*
 - [The witnesses, the collectors and the restarts, attacked](votes-attacked.md): answers that used up the pace, and what held
@@ -353,6 +355,8 @@ The page that links to each says what it gained, and why it was not taken.
 - [`one-rate`](patches/one-rate.patch): an assured block and a ramp, in place of urgency and the slow start
 - [`ramp-and-loss`](patches/ramp-and-loss.patch): a ramp in place of urgency, fewer pieces in an overload, and a window that makes up lost time
 - [`small-last-slice`](patches/small-last-slice.patch): the open slice leaves ahead of the close
+- [`closing-variants`](patches/closing-variants.patch): narrow closing slices, near relays, and a forecast's stages
+- [`commit-vote`](patches/commit-vote.patch): finality on fewer notar votes than 80%
 - [`sorted-buckets`](patches/sorted-buckets.patch): sorting a signature sum's points by digit
 
 ## The bugs
@@ -731,4 +735,5 @@ The first 47 are numbered by their harm, worst first. Those that are still open 
 - [702. Those who came back could not gain on the chain](bugs/bug-702-too-small-a-share-to-gain.md)
 - [703. Validators that said they trailed switched off the checks of time](bugs/bug-703-trailing-excused-everybody.md)
 - [740. A leader with a backlog did nothing else until its block was full](bugs/bug-740-a-backlog-holds-up-the-leader.md)
+- [750. A full block at the last moment took over two seconds](bugs/bug-750-full-block-at-the-last-moment.md)
 - [760. An empty disk could not join a chain of 200 million accounts](bugs/bug-760-too-large-to-join.md)

@@ -84,13 +84,19 @@ impl Pool {
     }
 
     /// The blocks that have the stake that `SafeToNotar` asks for, in slots that may need one: above the final one, not
-    /// passed, and not far beyond the ready window.
-    pub(crate) fn supported_blocks(&self, committee: &Committee) -> impl Iterator<Item = BlockId> {
+    /// passed, and not far beyond the ready window. Where we `have_skipped`, a fifth is enough: the skip votes that complete
+    /// `SafeToNotar` are then on their way, and the fetch need not wait for the farthest.
+    pub(crate) fn supported_blocks(
+        &self,
+        committee: &Committee,
+        have_skipped: impl Fn(Slot) -> bool,
+    ) -> impl Iterator<Item = BlockId> {
         let last = self.parent_ready.highest().plus(HORIZON_WINDOWS).last();
         let slots =
             self.votes.range(self.finalized.slot + 1..=last).filter(|&(&slot, _)| !self.is_passed(slot));
-        slots.flat_map(move |(_, votes)| {
-            votes.contenders().filter(move |&block| votes.safe_to_notar(committee, block))
+        slots.flat_map(move |(&slot, votes)| {
+            let is_skipped = have_skipped(slot);
+            votes.contenders().filter(move |&block| is_skipped || votes.safe_to_notar(committee, block))
         })
     }
 

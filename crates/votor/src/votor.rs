@@ -235,9 +235,9 @@ impl Votor {
         self.pool.claims()
     }
 
-    /// The blocks in play that have enough notar votes for `SafeToNotar` (Definition 16).
+    /// The blocks in play that have enough notar votes for `SafeToNotar` (Definition 16), or soon will.
     pub fn supported_blocks(&self) -> impl Iterator<Item = BlockId> {
-        self.pool.supported_blocks(&self.committee)
+        self.pool.supported_blocks(&self.committee, |slot| self.first_vote(slot) == Some(Vote::Skip(slot)))
     }
 
     /// Definition 15's `ParentReady`.

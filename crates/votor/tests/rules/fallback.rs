@@ -51,6 +51,18 @@ fn safe_to_notar_is_dropped_once_skip_certificates_lead_to_the_next_window() {
 }
 
 #[test]
+fn a_block_with_a_fifth_of_the_votes_is_wanted_as_soon_as_we_have_voted_to_skip_it() {
+    let mut node = Node::new();
+    node.hear(1..=2, Vote::Notar(block(1, 1)));
+    node.hear(3..=3, Vote::Notar(block(1, 2)));
+    assert_eq!(node.votor.supported_blocks().count(), 0);
+    node.timeout(1);
+    assert_eq!(Vec::from_iter(node.votor.supported_blocks()), [block(1, 1)]);
+    node.block(block(1, 1), node.genesis);
+    assert!(!node.has_cast(Vote::NotarFallback(block(1, 1))), "the vote still waits for SafeToNotar");
+}
+
+#[test]
 fn a_block_that_we_lack_gets_our_fallback_vote_only_after_two_fifths_have_voted_for_it() {
     let (first, second) = (block(1, 1), block(2, 1));
     let endings: [fn(&mut Node, BlockId, BlockId); 3] = [
