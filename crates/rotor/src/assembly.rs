@@ -217,14 +217,6 @@ impl Assembler {
         slices.filter(|it| it.first_piece_at > since).map(|it| usize::from(it.signed.header.needed)).sum()
     }
 
-    /// How many bytes the slices of `slot` hold, as far as they have been heard of.
-    pub fn bytes_in(&self, slot: Slot) -> usize {
-        let slices = self.slots.get(&slot).into_iter().flat_map(|assembly| assembly.slices.values());
-        slices
-            .map(|it| usize::from(it.signed.header.needed) * usize::from(it.signed.header.piece_bytes))
-            .sum()
-    }
-
     /// When the highest slice of `slot` so far was first heard of, and whether it is the last.
     pub fn latest_slice(&self, slot: Slot) -> Option<(Time, bool)> {
         let (_, slice) = self.slots.get(&slot)?.slices.last_key_value()?;

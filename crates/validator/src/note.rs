@@ -91,7 +91,7 @@ counters! {
     CongestionFromSendQueue "congestion_from_send_queue" "Congestions that began with a standing send queue.",
     CongestionFromLateLoss "congestion_from_late_loss" "Congestions that began with some loss while a block was late.",
     CongestionFromHeavyLoss "congestion_from_heavy_loss" "Congestions that began with heavy loss.",
-    SlotsBrakedByStall "slots_braked_by_stall" "Slots in which we lowered our capacity because nothing was becoming final.",
+    SlotsBrakedByStall "slots_braked_by_stall" "Slots in which the ramp limited our blocks, after a stall or a restart.",
     SlotsWorkersBehind "slots_workers_behind" "Slots in which our workers had little rest and an overdue job, so that their speed became our capacity.",
     SlotsDiskBehind "slots_disk_behind" "Slots in which we lowered our capacity because a vote was waiting for the disk.",
     LateBlocks "late_blocks" "Blocks that were notarized while we were far from done with them.",

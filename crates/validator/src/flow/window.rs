@@ -1,7 +1,8 @@
 //! The congestion window: how many transfers a slot the network carries, and how many it should be given just now.
 //!
-//! There is no limit until there is congestion, so a healthy chain takes any burst. The capacity is then set to what was
-//! delivered, and not to a fraction of what it was. So a leader who floods the network only makes us measure it.
+//! The **assured block** is what the chain has lately carried without congestion. An accident holds blocks at that while it
+//! lasts, and is then forgotten. Any other congestion sets the capacity to what was delivered, and not to a fraction of what it
+//! was. So a leader who floods the network only makes us measure it.
 
 use std::time::Duration;
 
@@ -25,11 +26,18 @@ const BRAKING: f64 = 7.0;
 /// Congestion within so many slots of the last is its aftermath, and says nothing new of the capacity.
 const EPISODE_SLOTS: u32 = 3;
 
-/// A lost window leaves the capacity at so many times the usual size, or its backlog would never drain.
+/// An episode is an accident if it follows the first number of slots without congestion, and ends within the second. An overload
+/// goes on, or comes back as soon as blocks grow again.
+const ACCIDENT_SLOTS: [u32; 2] = [8, 4];
+
+/// It is none if leaders have sent over so many times the assured block. A backlog on the ramp stays under that.
+const ACCIDENT_LOAD: f64 = 3.0;
+
+/// A lost window leaves the capacity at so many times the assured block, or its backlog would never drain.
 const ROOM_FOR_BACKLOG: f64 = 1.25;
 
-/// The usual size is the mean of about so many blocks.
-const USUAL_BLOCKS: f64 = 16.0;
+/// The assured block is the mean of about so many blocks.
+const ASSURED_BLOCKS: f64 = 16.0;
 
 /// What congestion looks like at one moment.
 #[derive(Debug, Clone, Copy)]
@@ -46,14 +54,15 @@ pub(super) struct CongestionWindow {
     slot: Duration,
     capacity: f64,
     growth: f64,
-    /// The limit during congestion, and that after a stall or a restart. Each then doubles with every final block.
+    /// The limit during congestion. It then doubles with every final block.
     brake: f64,
-    slow_start: f64,
     /// The mean size of the blocks that became final without congestion, and how many it has counted. No cut goes below it,
     /// so false alarms do not add up.
-    usual: f64,
+    assured: f64,
     counted: f64,
     congested_at: Option<Time>,
+    /// Until when the present episode counts as an accident, if it has begun as one.
+    accident_until: Option<Time>,
     /// This episode has cut the capacity, and has yet to do harm.
     is_on_trial: bool,
     /// There was no capacity before this episode, and it has yet to cost a window.
@@ -61,17 +70,16 @@ pub(super) struct CongestionWindow {
 }
 
 impl CongestionWindow {
-    /// After a restart a backlog is waiting, so blocks begin at the size of the `last_block`.
-    pub(super) fn new(slot: Duration, last_block: Option<u32>) -> Self {
+    pub(super) fn new(slot: Duration) -> Self {
         Self {
             slot,
             capacity: f64::INFINITY,
             growth: GROWTH[1],
             brake: f64::INFINITY,
-            slow_start: last_block.map_or(f64::INFINITY, |size| LEAST_CAPACITY.max(size.into())),
-            usual: 0.0,
+            assured: 0.0,
             counted: 0.0,
             congested_at: None,
+            accident_until: None,
             is_on_trial: false,
             is_first_measure: false,
         }
@@ -80,21 +88,31 @@ impl CongestionWindow {
     /// Takes the slot's time of the present epoch. The network carries as much in a second as it did.
     pub(super) fn set_slot(&mut self, slot: Duration) {
         let factor = slot.div_duration_f64(std::mem::replace(&mut self.slot, slot));
-        self.usual *= factor;
-        for limit in [&mut self.capacity, &mut self.brake, &mut self.slow_start] {
+        self.assured *= factor;
+        for limit in [&mut self.capacity, &mut self.brake] {
             *limit = (*limit * factor).max(limit.min(LEAST_CAPACITY));
         }
     }
 
     pub(super) fn on_congestion(&mut self, now: Time, Congestion { offered, loss, is_harmful }: Congestion) {
-        if !self.was_congested_within(now, self.slot * EPISODE_SLOTS) {
+        let [calm, longest] = ACCIDENT_SLOTS.map(|slots| self.slot * slots);
+        let has_shown_room = self.capacity.is_infinite() && self.counted >= ASSURED_BLOCKS / 2.0;
+        if has_shown_room && !self.was_congested_within(now, calm) {
+            self.accident_until = Some(now + longest);
+        }
+        if self.accident_until.is_some_and(|end| now < end) && offered <= ACCIDENT_LOAD * self.assured {
+            (self.congested_at, self.brake) = (Some(now), self.brake.min(self.assured.max(LEAST_CAPACITY)));
+            return;
+        }
+        if self.accident_until.take().is_some() || !self.was_congested_within(now, self.slot * EPISODE_SLOTS)
+        {
             // A leader who sends far more than we can take shows nothing that we did not know. Nor does a loss
             // while next to nothing is sent.
             self.is_on_trial = (LEAST_CAPACITY..1.5 * self.capacity).contains(&offered);
             self.is_first_measure = self.is_on_trial && self.capacity.is_infinite();
             if self.is_on_trial {
                 self.capacity =
-                    self.capacity.min((offered * (1.0 - loss)).max(self.usual).max(LEAST_CAPACITY));
+                    self.capacity.min((offered * (1.0 - loss)).max(self.assured).max(LEAST_CAPACITY));
                 self.growth = (self.growth / DAMPING[0]).max(GROWTH[0]);
             }
         }
@@ -104,7 +122,7 @@ impl CongestionWindow {
         }
         self.congested_at = Some(now);
         let share = if is_harmful { (1.0 - BRAKING * loss).max(1.0 / 8.0) } else { 1.0 - loss };
-        self.brake = self.brake.min(self.capacity.min(offered.max(self.usual)) * share).max(LEAST_CAPACITY);
+        self.brake = self.brake.min(self.capacity.min(offered.max(self.assured)) * share).max(LEAST_CAPACITY);
     }
 
     /// The others have given up on a leader's window. If the episode that began with no limit has cost that, its measure is
@@ -113,25 +131,20 @@ impl CongestionWindow {
         if self.was_congested_within(now, self.slot * EPISODE_SLOTS)
             && std::mem::take(&mut self.is_first_measure)
         {
-            let least = (self.usual * ROOM_FOR_BACKLOG).max(LEAST_CAPACITY);
+            let least = (self.assured * ROOM_FOR_BACKLOG).max(LEAST_CAPACITY);
             self.capacity = self.capacity.min((self.capacity / 2.0).max(least));
         }
-    }
-
-    /// To be called in each slot of a stall, whatever its cause.
-    pub(super) fn on_stall(&mut self) {
-        self.slow_start = self.slow_start.min((self.slow_start / 2.0).min(self.usual).max(LEAST_CAPACITY));
     }
 
     /// A block of so many `transfers` is final, on a chain whose limit is `full`.
     pub(super) fn on_final(&mut self, now: Time, transfers: u32, full: f64) {
         // Anyone can make an empty block, and it says nothing of what the chain carries.
         if transfers > 0 && !self.was_congested_within(now, self.slot * EPISODE_SLOTS) {
-            self.counted = (self.counted + 1.0).min(USUAL_BLOCKS);
-            self.usual += (f64::from(transfers) - self.usual) / self.counted;
+            self.counted = (self.counted + 1.0).min(ASSURED_BLOCKS);
+            self.assured += (f64::from(transfers) - self.assured) / self.counted;
         }
         if self.release_brake(now, full) {
-            (self.brake, self.slow_start) = (f64::INFINITY, f64::INFINITY);
+            self.brake = f64::INFINITY;
             self.capacity =
                 if self.capacity < full { self.capacity * (1.0 + self.growth) } else { f64::INFINITY };
             self.growth = (self.growth * ACCELERATION).min(GROWTH[1]);
@@ -145,8 +158,7 @@ impl CongestionWindow {
         }
         let is_released = self.limit() >= self.capacity.min(full);
         if !is_released {
-            [self.brake, self.slow_start] =
-                [self.brake, self.slow_start].map(|it| (it * 2.0).max(self.usual));
+            self.brake = (self.brake * 2.0).max(self.assured);
         }
         is_released
     }
@@ -160,20 +172,11 @@ impl CongestionWindow {
         self.growth < GROWTH[1] / 4.0
     }
 
-    pub(super) fn has_carried(&self) -> bool {
-        self.usual > 0.0 || self.brake.min(self.slow_start).is_finite()
-    }
-
     pub(super) fn capacity(&self) -> f64 {
         self.capacity
     }
 
-    /// What leaders are told. They see a stall for themselves, and one that only we see is none.
-    pub(super) fn reported(&self) -> f64 {
-        self.capacity.min(self.brake)
-    }
-
     pub(super) fn limit(&self) -> f64 {
-        self.reported().min(self.slow_start)
+        self.capacity.min(self.brake)
     }
 }

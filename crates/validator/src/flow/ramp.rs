@@ -1,0 +1,49 @@
+//! A backlog must not go out at a rate that is far beyond what the network has carried.
+//!
+//! On a running chain no block of up to the default limit is held back, for a load that rises would then wait seconds on machines
+//! that carry it well. `journal/one-rate.md` has the figures.
+
+use std::collections::BTreeMap;
+
+use tidewater_chain::{DEFAULT_BLOCK_LIMIT, Header, Slot};
+
+use crate::policy::flow::{RAMP_BLOCKS, RAMP_START};
+
+#[derive(Debug, Default)]
+pub(super) struct Ramp {
+    /// The transfers in the latest blocks that had any. Anyone can make an empty one, and it shows nothing.
+    sizes: BTreeMap<Slot, usize>,
+    /// For how many more final blocks a stall's backlog may be waiting.
+    blocks_left: usize,
+}
+
+impl Ramp {
+    pub(super) fn on_block(&mut self, header: &Header) {
+        if header.transfers > 0 {
+            self.sizes.insert(header.slot, header.transfers as usize);
+        }
+        if self.sizes.len() > RAMP_BLOCKS {
+            self.sizes.pop_first();
+        }
+    }
+
+    pub(super) fn on_final(&mut self, header: &Header) {
+        self.on_block(header);
+        self.blocks_left = self.blocks_left.saturating_sub(1);
+    }
+
+    /// Nothing has been final for long, or we have just started.
+    pub(super) fn on_stall(&mut self) {
+        self.blocks_left = RAMP_BLOCKS;
+    }
+
+    pub(super) fn follows_stall(&self) -> bool {
+        self.blocks_left > 0
+    }
+
+    /// Twice the largest of the latest blocks. A life is counted in blocks, so a backlog would expire behind slower growth.
+    pub(super) fn limit(&self) -> usize {
+        let least = if self.follows_stall() { RAMP_START } else { DEFAULT_BLOCK_LIMIT };
+        self.sizes.values().map(|size| 2 * size).fold(least, usize::max)
+    }
+}
