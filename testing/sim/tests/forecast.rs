@@ -99,6 +99,15 @@ fn a_slow_third_trails_and_does_not_set_the_size_of_blocks() {
 }
 
 #[test]
+fn one_burst_of_loss_does_not_keep_blocks_small() {
+    let scenario = Some(Path::new(env!("CARGO_MANIFEST_DIR")).join("../../scenarios/forecast-accident.toml"));
+    let forecast = play(Flags { scenario, ..Flags::default() }.scenario().unwrap(), 1000, 2).unwrap();
+    let count = |name| forecast.figures["counters"][name].as_u64().unwrap_or(0);
+    let has_bitten = count("congestion_from_heavy_loss") + count("congestion_from_late_loss") > 12;
+    assert!(has_bitten && forecast.passed() && count("blocks_throttled") <= 6, "{forecast}");
+}
+
+#[test]
 fn links_that_are_too_thin_show() {
     let scenario = Scenario { rate: 2000.0, seconds: 2.0, drain_seconds: 2.0, ..scenario("baseline.toml") };
     let ample = play(scenario.clone(), 1000, 1).unwrap();
@@ -339,18 +348,14 @@ fn the_backlog_of_longer_stalls_in_a_row_does_not_expire() {
     assert_nothing_expires(stalls_in_a_row(80.0));
 }
 
-/// A known issue. The lines carry about 500 transfers a block.
+/// The lines carry about 500 transfers in a slot.
 #[test]
-#[should_panic(expected = "transfers expired")]
 fn a_backlog_that_is_too_much_for_the_line_does_not_expire() {
     let Forecast { unanswered, .. } = play(long_stall(30.0), 10, 2).unwrap();
-    assert!(unanswered <= 7_000, "far worse than is known: {unanswered}");
     assert!(unanswered == 0, "{unanswered} transfers expired");
 }
 
-/// A known issue. It goes on until the first seed that misses.
 #[test]
-#[should_panic(expected = "the flood has cost")]
 fn a_flood_of_short_lived_transfers_after_an_outage_costs_no_two_leaders_in_a_row() {
     let load = [(16.0, 200.0), (10.0, 3000.0)].map(|(seconds, rate)| Step { seconds, rate }).to_vec();
     let line = Machines {
@@ -369,7 +374,6 @@ fn a_flood_of_short_lived_transfers_after_an_outage_costs_no_two_leaders_in_a_ro
     };
     for forecast in as_written(scenario) {
         let skipped = forecast.honest_leaders_skipped_in_a_row;
-        assert!(skipped <= 4, "far worse than is known: {skipped} leaders in a row");
         assert!(skipped < 2, "the flood has cost {skipped} leaders in a row");
     }
 }

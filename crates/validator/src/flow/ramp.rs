@@ -3,32 +3,26 @@
 //! On a running chain no block of up to the default limit is held back, for a load that rises would then wait seconds on machines
 //! that carry it well. `journal/one-rate.md` has the figures.
 
-use std::collections::BTreeMap;
+use std::collections::VecDeque;
 
-use tidewater_chain::{DEFAULT_BLOCK_LIMIT, Header, Slot};
+use tidewater_chain::{DEFAULT_BLOCK_LIMIT, Header};
 
 use crate::policy::flow::{RAMP_BLOCKS, RAMP_START};
 
 #[derive(Debug, Default)]
 pub(super) struct Ramp {
-    /// The transfers in the latest blocks that had any. Anyone can make an empty one, and it shows nothing.
-    sizes: BTreeMap<Slot, usize>,
+    /// The transfers in the latest final blocks that had any. Anyone can make an empty one, and it shows nothing.
+    sizes: VecDeque<usize>,
     /// For how many more final blocks a stall's backlog may be waiting.
     blocks_left: usize,
 }
 
 impl Ramp {
-    pub(super) fn on_block(&mut self, header: &Header) {
-        if header.transfers > 0 {
-            self.sizes.insert(header.slot, header.transfers as usize);
-        }
-        if self.sizes.len() > RAMP_BLOCKS {
-            self.sizes.pop_first();
-        }
-    }
-
     pub(super) fn on_final(&mut self, header: &Header) {
-        self.on_block(header);
+        if header.transfers > 0 {
+            self.sizes.truncate(RAMP_BLOCKS - 1);
+            self.sizes.push_front(header.transfers as usize);
+        }
         self.blocks_left = self.blocks_left.saturating_sub(1);
     }
 
@@ -44,6 +38,6 @@ impl Ramp {
     /// Twice the largest of the latest blocks. A life is counted in blocks, so a backlog would expire behind slower growth.
     pub(super) fn limit(&self) -> usize {
         let least = if self.follows_stall() { RAMP_START } else { DEFAULT_BLOCK_LIMIT };
-        self.sizes.values().map(|size| 2 * size).fold(least, usize::max)
+        self.sizes.iter().map(|size| 2 * size).fold(least, usize::max)
     }
 }
