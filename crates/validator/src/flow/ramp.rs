@@ -7,7 +7,7 @@ use std::collections::VecDeque;
 
 use tidewater_chain::{DEFAULT_BLOCK_LIMIT, Header};
 
-use crate::policy::flow::{RAMP_BLOCKS, RAMP_START};
+use crate::policy::flow::{HURRIED_BLOCK, LEAST_CAPACITY, RAMP_BLOCKS};
 
 #[derive(Debug, Default)]
 pub(super) struct Ramp {
@@ -36,8 +36,9 @@ impl Ramp {
     }
 
     /// Twice the largest of the latest blocks. A life is counted in blocks, so a backlog would expire behind slower growth.
-    pub(super) fn limit(&self) -> usize {
-        let least = if self.follows_stall() { RAMP_START } else { DEFAULT_BLOCK_LIMIT };
+    pub(super) fn limit(&self, is_hurried: bool) -> usize {
+        let start = if is_hurried { HURRIED_BLOCK } else { LEAST_CAPACITY as usize };
+        let least = if self.follows_stall() { start } else { DEFAULT_BLOCK_LIMIT };
         self.sizes.iter().map(|size| 2 * size).fold(least, usize::max)
     }
 }
