@@ -171,7 +171,7 @@ A page called *attacked* tells of an attempt to break a design, and is listed af
 - [Flow control from validators' own queues](flow-control.md): how large a block may be, and fixed deadlines; partly *replaced*
 - [Making overload level off](levelling-off.md): seeing queues that are outside the process; *replaced*
 - [Congestion control](congestion-control.md): measuring what links lose and deliver, with no setting
-- [One rate](one-rate.md): a share for catching up, and what was tried for a ramp, for loss and for a late first block
+- [One rate](one-rate.md): a ramp, accidents that leave no limit, a share for catching up, and why the default limit stays
 - [Congestion control, after 1,200 real validators](congestion-among-many.md): bursts, a backlog that skips hid, and a brake that wasted the line
 - [What an absent fifth costs the rest](sending-to-the-dead.md): no pieces for the dead, no hopeless votes to all, and a floor for small stakes
 - [One skipped window must not cost the next](skips-that-spread.md): checks that nobody needed, and a way to check less that we did not take
@@ -734,6 +734,7 @@ The first 47 are numbered by their harm, worst first. Those that are still open 
 - [701. One peer's flood passed for a slow machine](bugs/bug-701-a-flood-passes-for-a-backlog.md)
 - [702. Those who came back could not gain on the chain](bugs/bug-702-too-small-a-share-to-gain.md)
 - [703. Validators that said they trailed switched off the checks of time](bugs/bug-703-trailing-excused-everybody.md)
+- [730. One burst of loss kept blocks small for twenty seconds](bugs/bug-730-an-accident-kept-blocks-small.md)
 - [740. A leader with a backlog did nothing else until its block was full](bugs/bug-740-a-backlog-holds-up-the-leader.md)
 - [750. A full block at the last moment took over two seconds](bugs/bug-750-full-block-at-the-last-moment.md)
 - [760. An empty disk could not join a chain of 200 million accounts](bugs/bug-760-too-large-to-join.md)

@@ -26,3 +26,5 @@ These forecasts ran on the old program, with its budget set so as to give each s
 If over a quarter of the stake returns from a long absence to a nearly full chain, all do not gain at once. That was so in 0.3.0 too.
 
 **The test** is `old_blocks_get_as_much_beside_small_blocks_as_beside_full_ones_…`.
+
+**Later** the share [became a sixth](../one-rate.md#the-share), and that last case takes 21 s.
