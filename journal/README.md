@@ -354,6 +354,7 @@ The page that links to each says what it gained, and why it was not taken.
 - [`trailing-validators`](patches/trailing-validators.patch): routing around validators that trail, and the switches that found the causes
 - [`one-rate`](patches/one-rate.patch): an assured block and a ramp, in place of urgency and the slow start
 - [`ramp-and-loss`](patches/ramp-and-loss.patch): a ramp in place of urgency, fewer pieces in an overload, and a window that makes up lost time
+- [`repair-follows-capacity`](patches/repair-follows-capacity.patch): less repair on a congested line
 - [`small-last-slice`](patches/small-last-slice.patch): the open slice leaves ahead of the close
 - [`closing-variants`](patches/closing-variants.patch): narrow closing slices, near relays, and a forecast's stages
 - [`commit-vote`](patches/commit-vote.patch): finality on fewer notar votes than 80%

@@ -3,9 +3,8 @@
 **The problem.** The chain spent capacity that it had never shown. Validators that came back were served whatever "24,000 less the live block" left, about five times the live traffic, and that burst was then taken for the capacity. So most of the tail of a fifth's absence was its return.
 And rules undid rules. A stall halved the limit down to 250, so transfers expired, so urgency overrode the limit, so a flood could lift it.
 
-**Only the share and the rarer gauges are in the validator.** The ramp, the cuts for loss and the cadence are [a patch](patches/ramp-and-loss.patch), and "kept" below means kept in it.
-With it, `a_sudden_overload_costs_no_two_leaders_in_a_row` failed, with two in a row, though none in the first 16 s of any seed. We do not know which part is to blame, or whether the changes to forwarding that came just before are. It had passed with only a ramp and the share. The known issue of a flood after an outage did not show with it.
-The patch's last change, a ramp that doubles, has not been run, and it has not been built on the routing around slow validators.
+[The second attempt](#the-second-attempt) is in the validator. Of the first, which is told here first, only the share and the rarer gauges are. Its ramp, the cuts for loss and the cadence are [a patch](patches/ramp-and-loss.patch), and "kept" means kept in that.
+With it, `a_sudden_overload_costs_no_two_leaders_in_a_row` failed, and we ran out of time to find why.
 
 All figures are forecasts on five continents, in ms unless they say otherwise. They ran on a crowded machine, which changes no forecast but left time for few seeds.
 
@@ -111,3 +110,88 @@ Among 1,200 at 1,000/s, the mean validator receives 1,136 a second in a forecast
 | a quiet leader's slice every 140 ms, not 110 | 80 fewer, by arithmetic | It may lose two slices and not three. Not taken. |
 
 Half the pings go to validators that are too far to be in any certificate, and so seem out of contact.
+
+## The second attempt
+
+[The manual](../docs/design/flow.md#how-large-a-block-may-be) has the rules. The figures are forecasts, unless they say otherwise.
+
+| gone | in its place |
+|---|---|
+| The slow start, its halving in each slot of a stall, the test of whether anyone opposes a stall, and that for blocks which may hold no transfers | The ramp: twice the largest of the last 12 final blocks |
+| Sampling lives at leaders and at forwarders; the urgent limit, its fading, and its watch on the sizes of unfinished blocks; three kinds of suspension with their backoff | One sample of each final block, and a block of 2,000 until congestion costs a window |
+| | One new rule, for accidents |
+
+### Accidents
+
+`forecast-accident` has 24 validators at four fifths of their limit, whose links all lose half for 0.8 s. Seeds 1 to 3:
+
+| | p99 | seconds with a p99 over 1,400 | blocks throttled |
+|---|---|---|---|
+| before | 3,390; 2,336; 2,227 | 10; 7; 7 | 15; 12; 12 |
+| with the rule, and 17 transfers to a piece of halves | **1,901; 1,405; 1,383** | 5; 2; 2 | 2; 2; 2 |
+| that with twice the limit, which draws other leaders | 1,554; 1,582; 1,418 | 2; 2; 2 | 2; 2; 2 |
+
+The rule and the count were not run apart. Together they took `bench-region`'s p99, while the region fails, from 3,423 to 1,601.
+
+- **The assured block is measured, and no parameter.** A default near 24,000 would be no floor to trust on the thin lines that need no setting today, and a lower one would not help the main job. We did not run a fixed one. Liars can pull the mean down by their share of the last blocks, which only makes an accident cost a little more.
+- **It takes eight blocks to assure anything.** With three, one seed of `a_sudden_overload_…` lost slots of four leaders in a row. A first block of 1,100 is at the very edge there with or without the rule, so that was partly chance.
+- **The price is a real overload that begins gently.** Eight validators share 28 Mbit/s, and the load rises by a quarter every 3 s. One leader lost slots in 5 seeds of 12, against 1, and never two in a row. They carried 3% more.
+
+### The ramp
+
+Eight validators have a backlog from a partition.
+
+| | life 13, on own lines of 10 Mbit/s: expired on seed 1 | life 150, on a shared 28 Mbit/s: seeds with two leaders skipped in a row |
+|---|---|---|
+| before | 6,683 | 0 of 12 |
+| a ramp from 2,000 with credit, which the congestion window overrules | 9,537 | |
+| 2,000 pass the window after every outage | **0** | 3 of 12 |
+| the same, until datagrams are lost, and only final blocks count | 0 | 1 of 4 |
+| the same with 1,000 | 4,481 | 1 of 4 |
+| only short lives pass it and get credit, but every ramp begins at 2,000 | 0 | 1 of 8 |
+| **and other ramps begin at 250** (kept) | 0 | 1 of 12 |
+
+The last two rows of the right column also have a leader that serves its backlog oldest first. We had hoped to do without lives altogether. But a backlog that can wait should not risk a window, and one that cannot should.
+Halving at each window that is lost in a stall changed nothing in the seed that we tried it on.
+
+### The share
+
+Half signatures took a quarter off what a server relays, so a sixth of the budget now makes as many bytes in all as a twelfth did before.
+
+| | a twelfth | a sixth |
+|---|---|---|
+| `forecast-long-absence`: the last has caught up | not in 47 s | **20.8 s** |
+| 36 validators, twelve to a machine, a fifth away for 12 s: the last has caught up; the p99 | 2.9 s; 1,427 | 2.5 s; 1,433 |
+
+Each is one seed. A return among 1,200 has not been run with it.
+
+### The default limit stays
+
+Sixteen validators take 48,000 a second. A fifth is down, and 19% give their blocks to a few at the last moment. Seeds 1 and 2, and the limit changes who leads:
+
+| limit | p99 | carried a second | the slowest certificate |
+|---|---|---|---|
+| 24,000 | 6,351; 2,340 | 40,348; 49,516 | 1,884; 1,050 |
+| 48,000 | 4,251; 4,397 | 47,984; 48,483 | **2,018;** 1,919 |
+
+Room clears a backlog, but a liar can use it too. A block that is fetched takes 160 bytes a transfer, however it was packed, and at 24,000 the worst slot already takes 1,992 ms. So any larger default breaks the promise of two seconds.
+A chain that trusts its machines can choose one, and `fleet-steady-roomy` has 48,000. Fetching packed blocks would make room for it, and was not built.
+
+### The three benchmarks
+
+Each real run is one, on a crowded machine, so its times are provisional. They ran on earlier forms of the ramp, which is idle in them.
+
+| | forecast | real | the aim |
+|---|---|---|---|
+| `bench-region`: the p99 as it fails, is dead and returns | 1,601; 1,097; 1,001 | 2,044; 1,059; 1,063 | 3,000; 1,200; 1,200 |
+| `bench-ordinary-day`: the p99 | 911, before this work | **1,551,** in 52 s | 970 |
+| `bench-overload`, with shorter steps: carried under 36,000 a second; the slowest outcome | its forecast has no shortage of cores | 13,225, where the best step had 14,228; 1,234 | 90%; 2,000 |
+
+The ordinary day's seconds have a p99 of about 920, but for two of its six restarts, which cost two and four seconds of about 2,000. No block was throttled. We think that those validators were leading, or about to.
+The overload's run ended before its clients' backlog did, so **the return to a p99 of 1,000 was not measured.**
+
+### What did not help
+
+- **[Repair that follows the capacity](patches/repair-follows-capacity.patch).** After a block that overloaded the shared line, validators offered it three times its rate in repair, for three seconds. Holding each server to two blocks a slot changed little: 9 of 16 runs skipped slots, against 7. The askers' retries are the next suspect.
+- **Twenty points of loss with no spare pieces, in place of ten,** changed nothing among 30 on machines of 6,500 datagrams a second, on one seed. A third of the slots are skipped there, as before.
+- The other rows under "Under overload" in the known issues were not tried.
