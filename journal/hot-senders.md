@@ -14,7 +14,7 @@
 - **The share** is max-min fair, of what this forwarder gets paid within an ordinary wait. Give each sender's transfers the ranks 1, 2, 3, ... and count them by powers of two: the share then takes 32 additions, and no sorting.
 - **The forwarder** has a courier for each traffic, with its own credit, pause and numbers. That replaced the two lanes of one courier.
 - **The leader** keeps piles apart, checked and unchecked, and answers each traffic with its own queue. Piles get what is left, and one turn in four beside a backlog. Half of a block's rate is closed to them until its time has come, or a block would be full at four fifths of its slot, and what came later would wait for the next.
-- **The desk** answers `busy` without a check, for half a slot after 16 of a sender's transfers were `busy`, and to all for an eighth of a slot after the outbox was full. That replaced the pause. Only the machine's verdicts count, which follow the check, so forgeries cause nothing.
+- **The desk** answers `busy` without a check, for half a slot after 16 of a sender's transfers were `busy`, and to all for an eighth of a slot after the outbox was full ([now half](the-ceiling.md)). That replaced the pause. Only the machine's verdicts count, which follow the check, so forgeries cause nothing.
 
 | option | verdict |
 |---|---|

@@ -32,6 +32,9 @@ Past the ceiling each transfer cost more, and so the ceiling fell.
 | A full node refused unchecked for an eighth of a slot, about as long as a transfer takes to reach the core. What had queued meanwhile was checked too | Signatures at the API cost more than the blocks' | It refuses for half a slot, and also what has queued |
 | The generator kept an alarm for each transfer in one heap | A quarter of its pacing | It keeps one for each tick |
 
+**It still does not level off.** Four validators that share four cores carried 50,000 a second, and were then offered 130,000 for 12 s, with the retries of up to twice that. They carried **24,800 before these changes and 38,900 after,** one after the other.
+A quarter of their time then goes into reading lines and saying `busy`, at 2.4 µs each. We did not run the changes one by one there. Runs at 400,000 on the whole machine gave 31,000 to 150,000, by what else it was doing, and show nothing.
+
 Without the queue by sender, a forwarder of 0.3.0, which marks no piles, can have a flood stand before its other senders for as long as a leader lets it queue: half a slot, and a round trip. A copy that a forwarder sends again now uses a turn before it fails.
 
 ## Larger batches
@@ -42,6 +45,15 @@ A signature costs 12 µs in a batch of 8, 8 in one of 64, and under 5 in one of 
 - A leader's checks wait for 512 transfers or 10 ms until 90 ms before the close, where they waited 1 ms.
 - While forwards come less than 2 ms apart, the core takes them once a millisecond, and none wakes it. A forward no longer runs the validator's nine prompt timers, unless one is due.
 - A leader finds each account once, for both its trial and its slice, and copies each transfer twice less.
+
+| cores, among ten at 48,000 a second, without LTO | API | leader's checks | core thread | blocks' signatures | all |
+|---|---|---|---|---|---|
+| before | 0.130 | 0.035 | 0.131 | 0.208 | 0.632 |
+| after | 0.112 | 0.029 | 0.122 | 0.205 | 0.591 |
+
+That is 0.94, and so about 0.86 of 0.3.0 by an earlier ratio. The first column is the first change, the second the second, and the third the rest. The blocks' signatures are a third, and are [near their roofline](signature-sum.md).
+
+**That run's waits were 25 ms longer,** on a machine with no idle time, and half of that was in checking after the close. Batches then grew until 40 ms before the close, which we think filled the last slices. So they now shrink sooner, as the list says. The table was not measured again.
 
 ## Why forwarding seemed slower
 

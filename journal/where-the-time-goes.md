@@ -80,7 +80,7 @@ Thirty machines held five validators each, at 48,000 a second. Each row is one r
 | with blocks of 45,000 | 14; 42% | 660 / 1,033 | 0.52 | 0.104 | |
 | as the first | 8; 48% | 656 / 1,406 | 0.50 | 0.104 | a leader gave way |
 
-**Among 150 the new build is no faster than 0.3.0.** It takes a fifth fewer datagrams, and perhaps a twentieth less processor. Its forwarding takes 10 to 25 ms longer, and we did not find why. None of the switches shows above the noise, **for one thing decides each run: whether a starved host's turn to lead goes wrong.**
+**Among 150 the new build is no faster than 0.3.0.** It takes a fifth fewer datagrams, and perhaps a twentieth less processor. Its forwarding takes 10 to 25 ms longer, which [the draw of leaders can explain](the-ceiling.md#why-forwarding-seemed-slower). None of the switches shows above the noise, **for one thing decides each run: whether a starved host's turn to lead goes wrong.**
 
 That went so in the worst of them:
 

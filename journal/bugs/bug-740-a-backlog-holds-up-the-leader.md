@@ -11,4 +11,4 @@ Offered 400,000 a second, one coming leader executed its parent 177 ms after the
 
 **What is left.** The forecast runs a tick that is due before any other event, where the node lets a turn of its inbox come between. It therefore shows the old behaviour still.
 
-**The test** is `a_backlog_is_tried_a_part_at_each_tick_and_holds_up_no_other_event`.
+**The test** is `a_backlog_is_tried_a_part_at_each_tick_and_holds_up_no_other_event`. It needs the new call for a tick, and so was not run on the old code.

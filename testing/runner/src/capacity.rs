@@ -82,7 +82,7 @@ pub fn run(mut flags: Flags, options: &Options, scratch: &Path) -> Result<bool> 
     let leading = measure("leading", &alone, &interrupted, carry)?;
     let both = following.zip(leading).map(|(following, leading)| following.min(leading));
     both.inspect(|rate| {
-        println!("this machine carries {rate:.0} a second; use it for up to {:.0}", rate / 2.0)
+        println!("this machine carried {rate:.0} a second in both parts; use it for up to {:.0}", rate / 2.0)
     });
     Ok(both.is_some())
 }
