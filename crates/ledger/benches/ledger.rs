@@ -1,5 +1,5 @@
-//! Full blocks on a large ledger: `cargo bench -p tidewater-ledger -- [ACCOUNTS] [BLOCKS] [NEW] [FEE]`.
-//! `NEW` of each block's transfers open an account.
+//! Full blocks on a large ledger: `cargo bench -p tidewater-ledger -- [ACCOUNTS] [BLOCKS] [NEW] [FEE] [FROZEN]`.
+//! `NEW` of each block's transfers open an account. `FROZEN` addresses, which no transfer names, are frozen.
 //!
 //! The worst block matters as much as the mean, and the state has to build up, so this is one long run.
 
@@ -77,6 +77,8 @@ fn main() {
     let [mut opening, mut live, mut leading, mut fetched, mut finalizing, mut taking] =
         [const { Vec::new() }; 6];
     let mut ledger = timed(&mut opening, || Ledger::genesis(&chain, allocations, 1).unwrap());
+    let frozen = (count..count + numbers.next().unwrap_or(0)).map(|n| (address(n), 0));
+    ledger = ledger.with_freezes(frozen.collect());
     let mut random = SmallRng::seed_from_u64(1);
     // A validator always holds a snapshot.
     let (mut _snapshot, mut other_work) = (ledger.snapshot(), vec![0u8; 1 << 26]);
