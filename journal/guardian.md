@@ -17,6 +17,14 @@ It is free, or a guardian with no money could not act. Its own account is an ord
 
 With nobody frozen, a transfer tests one length. Otherwise it tests two bits of a filter of 32 kB, and looks at the map only on a hit. The cap of 100,000 bounds the copy, and what a stolen guardian's key can make every validator keep. The issuer is exempt from it.
 
+| the ledger's bench, 100,000 accounts, under callgrind | instructions to execute a transfer |
+|---|---|
+| before orders and nonces | 1,589 |
+| nobody frozen | 1,632 |
+| 1,000 frozen | 1,657 |
+
+So the aim of no cost at all was missed, by 2.7% of the execution's instructions. Wall times on a crowded machine were 602 to 627 ns a transfer before, and 623 to 659 after, and are provisional. To move the order's branch out of line was not tried.
+
 A proof of balance does not say whether the account is frozen. A freeze's receipt proves that it was, and a node's word that it still is.
 
 ## A thaw that comes late
@@ -34,3 +42,9 @@ A freeze that comes late does undo a later thaw. That errs on the safe side, and
 ## A flood
 
 One sender's flood is a pile, which light senders pass. But a stolen issuer can fund any number of light senders. So orders pass every queue: a stream's early refusal, a follower's and a forwarder's room, the forwarder's credit and pauses, and the leader's checks and turns. A leader takes any transfer of nothing for an order, and gives each forwarder 16 early checks in a window, so a liar gains little by it. An order still shares the server's turns among connections, and the wire.
+
+On a devnet of four with blocks of 250, three programs minted with the issuer's key as fast as they were let, two of them at the guardian's own node. Each of 11 freezes was in the next block, as each of 5 was with no load, and nothing was minted after the issuer's. A flood of many senders was tried only in the forwarder's and the leader's own tests.
+
+## A new chain
+
+A chain begins with nobody frozen, so the file of `export` would have given a thief the money back. It lists frozen accounts as comments.
