@@ -48,3 +48,7 @@ On a devnet of four with blocks of 250, three programs minted with the issuer's 
 ## A new chain
 
 A chain begins with nobody frozen, so the file of `export` would have given a thief the money back. It lists frozen accounts as comments.
+
+## Under faults
+
+The scenario `freezes` of the promise check sends orders and nonces while a disk is emptied, a validator is cut off, and all are killed. Two runs broke no promise of safety. Both broke promises of time, B8 among them, on a machine so crowded that the lab called its times void. `money-limits`, which has the same faults and no guardian, did too. So its times are undecided.
