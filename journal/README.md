@@ -260,6 +260,7 @@ A page called *attacked* tells of an attempt to break a design, and is listed af
 - [A payout's identity](payout-identity.md): why `pay` takes an id, how it marks its signatures, and what that costs
 - [Equal payments](equal-payments.md): a mark in every signature, and a nonce for an outside signer
 - [The guardian](guardian.md): freezing a stolen key in one block, where the flag lives, and thaws that cannot come late
+- [A returning client, and a quick one in TypeScript](returning-clients.md): each change is checked once; 3,000 payments a second
 - [Payment requests and tags](payment-requests.md): a fixed last height pays once, with nothing stored
 - [A proof of freshness](proof-of-freshness.md): signed barriers, or a transfer to oneself, before `pay` says `unpaid`
 - [Equal payments and freshness, attacked](payments-attacked.md): four finds, and what held

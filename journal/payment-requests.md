@@ -21,6 +21,7 @@ A model that tried 0.3.0 as a payments engineer sent 50 EUR to a dollar address,
 | `chain` comes last | The first sketch ended with `expires`. Cut by a digit, that is another good request, and so a second payment. A test tries every prefix |
 | An unknown field is refused | It may be a condition. So there is no label for people either, which nobody could check |
 | The program keeps its pending file | A request needs none, but two requests for one sale under one `--receipt` must not both be paid |
+| Status 3 even if nothing was sent | Status 1 invites another payment, and an earlier scan may have paid. The first version gave 1 when no node answered |
 | Status 0 for a second scan | The status answers "is it paid?". Plain `transfer` gives 3 there, for its second run may mean a second payment |
 
 The QR code is by `qrcode`, with no picture library. The longest request fits 80 columns, and a test has `rqrr` read it back from the terminal's text. No phone has read one.

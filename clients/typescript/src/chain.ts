@@ -129,7 +129,7 @@ export class Chain {
     const chosen = option(u32).bytes(limit === DEFAULT_BLOCK_TRANSFERS ? null : limit);
     const version = (bytesToHex(u16.bytes(this.genesis.protocol - 1)) + bytesToHex(chosen)).padEnd(64, "0");
     this.id = hash(message("genesis", version, Genesis.bytes(this.genesis)));
-    const seats = this.genesis.validators.map((it, index) => ({ ...it, member: index, index }));
+    const seats = this.genesis.validators.map(({ stake, entry }, index) => ({ member: index, index, stake, entry }));
     const committee = new Committee(this.id, seats, { member: seats.length, index: seats.length, freed: [] });
     const { slot_ms, replay_window } = this.genesis.parameters;
     const parameters = { protocol: this.genesis.protocol, block_transfers: limit, slot_ms, replay_window };

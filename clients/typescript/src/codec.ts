@@ -112,9 +112,12 @@ export const string: Codec<string> = {
 };
 
 function readHex(json: unknown, leastBytes: number, mostBytes: number): string {
-  const digits = string.read(json).replace(/^0x/, "").toLowerCase();
+  const [text, notHex] = [string.read(json), /[^0-9a-f]/];
+  const isPlain = !notHex.test(text);
+  const digits = isPlain ? text : text.replace(/^0x/, "").toLowerCase();
   const length = digits.length / 2;
-  const fits = Number.isInteger(length) && length >= leastBytes && length <= mostBytes && /^[0-9a-f]*$/.test(digits);
+  const fits =
+    Number.isInteger(length) && length >= leastBytes && length <= mostBytes && (isPlain || !notHex.test(digits));
   ensure(fits, "Malformed", `expected ${leastBytes < mostBytes ? "at most " : ""}${mostBytes} bytes in hex`);
   return digits;
 }

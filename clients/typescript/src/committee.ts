@@ -33,8 +33,9 @@ export class Committee {
     before?: Committee,
   ) {
     for (const seat of seats) this.#byIndex[seat.index] = seat;
-    this.totalStake = seats.reduce((sum, { stake }) => sum + BigInt(stake), 0n);
-    const keys = Array.from(this.#byIndex, (seat) => seat?.entry.vote_key);
+    // It is rounded only from 2^53 on, and no such committee is taken.
+    this.totalStake = BigInt(seats.reduce((sum, { stake }) => sum + stake, 0));
+    const keys = this.#byIndex.map((seat) => seat?.entry.vote_key);
     this.voteKeys = new VoteKeys(keys, before?.voteKeys);
   }
 

@@ -1,9 +1,10 @@
 // Equal payments with one last height are one transfer to the chain, and it is paid once.
 
+import { equalBytes } from "@noble/curves/utils.js";
 import { randomBytes } from "@noble/hashes/utils.js";
 import type { Chain } from "./chain.js";
 import { Duplicate, ensure } from "./errors.js";
-import { type Hash, NONCES, type Payment, type Receipt, Transfer } from "./formats.js";
+import { type Hash, NONCES, Payment, type Receipt, Transfer } from "./formats.js";
 import { lastExpiry } from "./spans.js";
 
 /** By last height, the ids of the payments that the clients of a chain have prepared. */
@@ -35,11 +36,15 @@ export function nonceAbove(chain: Chain, height: number): number | undefined {
  * signature. A block may keep only the first half of a signature.
  */
 export function standsFor(held: Transfer, sent: Transfer): boolean {
-  const [ours, theirs] = [Transfer.bytes(sent), Transfer.bytes(held)];
-  const kept = theirs.at(-1)! & 0x80 ? theirs.subarray(0, -32) : theirs;
-  return kept.every((byte, at) => byte === ours[at]);
+  const [theirs, ours] = [Transfer.read(held), Transfer.read(sent)];
+  return equalBytes(Payment.bytes(theirs.payment), Payment.bytes(ours.payment)) && hasSignatureOf(theirs, ours);
+}
+
+function hasSignatureOf({ signature }: Transfer, sent: Transfer): boolean {
+  const isHalf = parseInt(signature.slice(-2), 16) >= 0x80;
+  return sent.signature.startsWith(isHalf ? signature.slice(0, 64) : signature);
 }
 
 /** What the checked `receipt` of its id means for `transfer`, which has been read. */
 export const outcomeFor = (transfer: Transfer, receipt: Receipt): Receipt | Duplicate =>
-  standsFor(receipt.transfer, transfer) ? receipt : new Duplicate(receipt);
+  hasSignatureOf(receipt.transfer, transfer) ? receipt : new Duplicate(receipt);

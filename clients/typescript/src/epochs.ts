@@ -111,10 +111,10 @@ export function readEpochs(chain: Chain, file: Uint8Array, trusted?: string, che
   const trial = chain.atGenesis();
   for (const [place, proof] of proofs.entries()) {
     const number = place + 1;
-    const isKnown = JSON.stringify(chain.epochs[number]?.proof) === JSON.stringify(proof);
+    const isKnown = () => JSON.stringify(chain.epochs[number]?.proof) === JSON.stringify(proof);
     try {
       ensure(proof.change.epoch === number, "Gap", `found the change to epoch ${proof.change.epoch}`);
-      trial.addEpoch(epochFrom(trial, proof, isKnown || number <= spared));
+      trial.addEpoch(epochFrom(trial, proof, number <= spared || isKnown()));
     } catch (error) {
       if (error instanceof Invalid) error.message += `, in change ${number} of the epochs file`;
       throw error;

@@ -51,7 +51,10 @@ function climb(start: Hash, index: number, width: number, path: Hash[], parent =
 /** Hashes each pair once, for the paths of one block share most of their nodes. */
 export function sharedNodes(): typeof node {
   const known = new Map<string, Hash>();
-  return (left, right) => known.get(left + right) ?? known.set(left + right, node(left, right)).get(left + right)!;
+  return (left, right) => {
+    const pair = left + right;
+    return known.get(pair) ?? known.set(pair, node(left, right)).get(pair)!;
+  };
 }
 
 export function checkInclusion(

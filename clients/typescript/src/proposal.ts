@@ -3,7 +3,7 @@
 import { bytesToHex } from "@noble/hashes/utils.js";
 import { keyOf } from "./address.js";
 import type { Chain, Epoch, EpochParameters } from "./chain.js";
-import { Committee, indexesIn, MAX_VALIDATORS } from "./committee.js";
+import { Committee, indexesIn, MAX_VALIDATORS, type Seat } from "./committee.js";
 import { edVerify, hash } from "./crypto.js";
 import { ensure } from "./errors.js";
 import { Hash, Proposal, type ApprovedProposal, type Entry, type Parameter } from "./formats.js";
@@ -17,8 +17,19 @@ function entriesOf({ changes }: Proposal): Entry[] {
   return changes.flatMap((it) => ("admit" in it ? it.admit.entry : "replace_keys" in it ? it.replace_keys.entry : []));
 }
 
+/** The place that `member` has or would have among `seats`. */
+function placeOf(seats: readonly Seat[], member: number): number {
+  let [low, high] = [0, seats.length];
+  while (low < high) {
+    const middle = (low + high) >> 1;
+    if (seats[middle]!.member < member) low = middle + 1;
+    else high = middle;
+  }
+  return low;
+}
+
 function checkConflicts({ changes }: Proposal, present: Committee): void {
-  const [members, alreadySet] = [new Set(present.seats.map(({ member }) => member)), new Set<string>()];
+  const alreadySet = new Set<string>();
   function setOnce(what: string): void {
     ensure(
       !alreadySet.has(what),
@@ -31,7 +42,11 @@ function checkConflicts({ changes }: Proposal, present: Committee): void {
     if ("set" in change) setOnce(nameOf(change.set));
     if ("set" in change || "admit" in change) continue;
     const { member } = "set_stake" in change ? change.set_stake : change.replace_keys;
-    ensure(members.has(member), "UnknownMember", `member ${member} is not in the committee`);
+    ensure(
+      present.seats[placeOf(present.seats, member)]?.member === member,
+      "UnknownMember",
+      `member ${member} is not in the committee`,
+    );
     if ("set_stake" in change) setOnce(`the stake of member ${member}`);
     if ("replace_keys" in change || change.set_stake.stake === 0) setOnce(`the keys of member ${member}`);
   }
@@ -39,21 +54,24 @@ function checkConflicts({ changes }: Proposal, present: Committee): void {
 
 function checkKeys(chain: Chain, epoch: Epoch, entries: Entry[]): void {
   if (!entries.length) return;
-  const keysOf = (entry: Entry) => [entry.vote_key, entry.slice_key, entry.link_key];
-  const used = new Set(epoch.committee.seats.flatMap(({ entry }) => keysOf(entry)));
-  for (const { proof } of chain.epochs.slice(0, epoch.number + 1)) {
-    const added = proof ? entriesOf(proof.change.approved.proposal) : chain.genesis.validators.map((it) => it.entry);
-    for (const { vote_key } of added) used.add(vote_key);
-  }
-  for (const key of entries.flatMap(keysOf)) {
-    ensure(!used.has(key), "UsedKey", "an entry has a key that is or was in use");
-    used.add(key);
-  }
+  const keys = new Set(entries.flatMap((it) => [it.vote_key, it.slice_key, it.link_key]));
+  const hasAny = ({ entry }: Seat) => keys.has(entry.slice_key) || keys.has(entry.link_key);
+  const hadVoteKey = ({ proof }: Epoch) =>
+    proof
+      ? entriesOf(proof.change.approved.proposal).some((it) => keys.has(it.vote_key))
+      : chain.genesis.validators.some((it) => keys.has(it.entry.vote_key));
+  const isUsed = epoch.committee.seats.some(hasAny) || chain.epochs.slice(0, epoch.number + 1).some(hadVoteKey);
+  ensure(keys.size === 3 * entries.length && !isUsed, "UsedKey", "an entry has a key that is or was in use");
 }
 
 function committeeAfter({ changes }: Proposal, present: Committee, id: Hash): Committee {
-  // A map keeps its order, which is that of member numbers.
-  const byMember = new Map(present.seats.map((seat) => [seat.member, seat]));
+  const changed = [...present.seats];
+  const update = (member: number, fields: Partial<Seat>) => {
+    const place = placeOf(changed, member);
+    // Seats that are all written alike are read several times as quickly.
+    const { index, stake, entry } = { ...changed[place]!, ...fields };
+    changed[place] = { member, index, stake, entry };
+  };
   const unused = { ...present.unused, freed: [...present.unused.freed] };
   function takeIndex(): number {
     const index = unused.index < MAX_VALIDATORS ? unused.index++ : unused.freed.shift();
@@ -63,23 +81,22 @@ function committeeAfter({ changes }: Proposal, present: Committee, id: Hash): Co
   for (const change of changes) {
     if ("admit" in change) {
       ensure(change.admit.stake > 0, "Stake", "every new member needs some stake");
-      const member = unused.member++;
-      byMember.set(member, { ...change.admit, member, index: takeIndex() });
+      update(unused.member++, { ...change.admit, index: takeIndex() });
     } else if ("replace_keys" in change) {
       const { member, entry } = change.replace_keys;
-      byMember.set(member, { ...byMember.get(member)!, entry, index: takeIndex() });
+      update(member, { entry, index: takeIndex() });
     } else if ("set_stake" in change) {
       const { member, stake } = change.set_stake;
-      byMember.set(member, { ...byMember.get(member)!, stake });
+      update(member, { stake });
     }
   }
-  const seats = [...byMember.values()].filter(({ stake }) => stake > 0);
+  const seats = changed.filter(({ stake }) => stake > 0);
   ensure(seats.length > 0, "Members", "a committee needs at least one member");
   const isSame =
     seats.length === present.seats.length && seats.every((it) => present.seat(it.index)?.stake === it.stake);
   if (isSame) return present;
-  const kept = new Set(seats.map(({ index }) => index));
-  const gone = present.seats.map(({ index }) => index).filter((index) => !kept.has(index));
+  const hasLeft = ({ index }: Seat, place: number) => changed[place]!.index !== index || changed[place]!.stake === 0;
+  const gone = present.seats.filter(hasLeft).map(({ index }) => index);
   unused.freed.push(...gone.sort((a, b) => a - b));
   const coming = new Committee(id, seats, unused, present);
   ensure(coming.totalStake < 2n ** 53n, "Stake", "the total stake must be below 2^53");

@@ -7,7 +7,7 @@ import { ensure } from "./errors.js";
 import type { Payment } from "./formats.js";
 import { verifyReceipt } from "./verify.js";
 
-export interface PaymentRequest extends Omit<Payment, "sender"> {
+export interface PaymentRequest extends Omit<Payment, "sender" | "nonce"> {
   /** The id of the chain on which it is to be paid. */
   chain: string;
 }
@@ -53,7 +53,7 @@ export function writeRequest(request: PaymentRequest): string {
 }
 
 /** What is signed to pay a request on `chain`. */
-export function termsOf(chain: Chain, uri: string): Omit<Payment, "sender"> {
+export function termsOf(chain: Chain, uri: string): Omit<Payment, "sender" | "nonce"> {
   const { chain: id, ...terms } = readRequest(uri);
   ensure(id === chain.id, "OtherChain", `the request is for another chain, ${id}, whose money is not this one's`);
   return terms;

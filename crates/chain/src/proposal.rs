@@ -239,9 +239,11 @@ impl Proposal {
 
     /// Those who leave keep their links for a while, so their keys count too.
     fn check_keys(&self, chain: &Chain, epoch: &Epoch) -> Result<(), ProposalError> {
-        let new = BTreeSet::from_iter(self.entries().flat_map(Entry::keys));
+        // A reader does this for every change at each start, so it compares whole keys only where they begin alike.
+        let start = |key: &[u8]| key.first_chunk().map(|&it| u64::from_le_bytes(it));
+        let new = BTreeSet::from_iter(self.entries().flat_map(Entry::keys).map(start));
         let present = epoch.committee.entries().flat_map(|(_, entry)| entry.keys());
-        let mut keys = BTreeSet::from_iter(present.filter(|key| new.contains(key)));
+        let mut keys = BTreeSet::from_iter(present.filter(|key| new.contains(&start(key))));
         for entry in self.entries() {
             if !entry.keys().into_iter().all(|key| keys.insert(key)) || chain.has_had(&entry.vote_key, epoch)
             {
@@ -252,23 +254,26 @@ impl Proposal {
     }
 
     fn committee_after(&self, chain_id: Hash, present: &Committee) -> Result<Committee, ProposalError> {
-        let mut places: BTreeMap<_, _> = present.places().map(|place| (place.2.member, place)).collect();
-        let mut unused = present.unused.clone();
+        // They are in the order of member numbers, and a new member's is the highest.
+        let (mut places, mut unused) = (Vec::from_iter(present.places()), present.unused.clone());
+        let find = |places: &[Place], member| places.partition_point(|place| place.2.member < member);
         for change in &self.changes {
             let (member, stake, entry) = match change {
                 Change::Admit(Member { stake: 0, .. }) => return Err(ProposalError::Stake),
                 Change::Admit(Member { stake, entry }) => (unused.take_member(), *stake, entry),
-                Change::ReplaceKeys { member, entry } => (*member, places[member].1, entry),
+                Change::ReplaceKeys { member, entry } => (*member, places[find(&places, *member)].1, entry),
                 Change::SetStake { member, stake } => {
-                    places.entry(*member).and_modify(|place| place.1 = *stake);
+                    let at = find(&places, *member);
+                    places[at].1 = *stake;
                     continue;
                 }
                 Change::Set(_) => continue,
             };
             let validator = unused.take_validator().ok_or(ProposalError::Members)?;
-            places.insert(member, (validator, stake, Holder::new(member, entry.clone())));
+            let (at, place) = (find(&places, member), (validator, stake, Holder::new(member, entry.clone())));
+            places.splice(at..places.len().min(at + 1), [place]);
         }
-        let places: Vec<_> = places.into_values().filter(|place| place.1 > 0).collect();
+        places.retain(|place| place.1 > 0);
         match places.iter().map(|place| u128::from(place.1)).sum::<u128>() {
             0 => return Err(ProposalError::Members),
             total if total >= 1 << 53 => return Err(ProposalError::Stake),

@@ -48,8 +48,13 @@ impl PaymentRequest {
     /// What `sender` signs to pay it, if `chain_id` is its chain's.
     pub fn payment(&self, chain_id: &Hash, sender: Address) -> Result<Payment, BadRequest> {
         let Self { receiver, reference, expires, .. } = *self;
-        let payment = Payment { sender, receiver, amount: self.amount.get(), reference, expires };
-        (self.chain_id == *chain_id).then_some(payment).ok_or(BadRequest::OtherChain(self.chain_id))
+        self.check_chain(chain_id)?;
+        Ok(Payment { sender, receiver, amount: self.amount.get(), reference, expires })
+    }
+
+    /// Fails unless it is to be paid on the chain `chain_id`.
+    pub fn check_chain(&self, chain_id: &Hash) -> Result<(), BadRequest> {
+        (self.chain_id == *chain_id).then_some(()).ok_or(BadRequest::OtherChain(self.chain_id))
     }
 
     /// Checks `receipt`, and says whether it is of this request. Anyone may have paid, but not for an earlier request with these terms.

@@ -58,8 +58,8 @@ impl Client {
             return Ok(payment);
         }
         Err(Error::Invalid(Problem {
-            title: "The request expires too far ahead to be paid now".into(),
-            ..Problem::new(Code::TooEarly, "nothing was signed; ask for a new request")
+            title: "The request expires too far ahead to be paid now, or the nodes are behind".into(),
+            ..Problem::new(Code::TooEarly, "this call signed nothing")
         }))
     }
 

@@ -69,6 +69,11 @@ fn a_request_is_paid_once_by_runs_that_meet_or_come_later_and_its_receipt_pays_n
     }
     assert_eq!(shop.takings(), 250);
 
+    // A scan that hears no node must not say that it is safe to pay in another way.
+    let silent = format!("--api 127.0.0.1:{} --amount 250 --timeout 1", free_ports(1));
+    folder
+        .unfinished(&format!("transfer --key alice.key --request {request} {silent}"), &["nothing was sent"]);
+
     let other = shop.request();
     folder.ok(&format!("verify a.json --request {request}"));
     folder.fails(&format!("verify a.json --request {other}"), &["does NOT pay this request"]);
@@ -118,8 +123,8 @@ async fn a_request_of_another_chain_or_amount_or_far_ahead_is_not_signed_and_a_l
     let foreign = PaymentRequest { chain_id: Hash([7; 32]), ..request };
     let postdated = PaymentRequest { expires: request.expires + 100_000, ..request };
     shop.folder.fails(&shop.scan(foreign), &["another chain", &foreign.chain_id.to_string()]);
-    shop.folder.fails(&shop.scan(postdated), &["too far ahead"]);
-    shop.folder.fails(&format!("{} --amount 25", shop.scan(request)), &["is for 250"]);
+    shop.folder.unfinished(&shop.scan(postdated), &["too far ahead"]);
+    shop.folder.unfinished(&format!("{} --amount 25", shop.scan(request)), &["is for 250"]);
     for refused in [foreign, postdated] {
         assert!(matches!(client.pay_request(&key, &refused).await, Err(Error::Invalid(_))));
     }
