@@ -51,9 +51,11 @@ A signature costs 12 µs in a batch of 8, 8 in one of 64, and under 5 in one of 
 | before | 0.130 | 0.035 | 0.131 | 0.208 | 0.632 |
 | after | 0.112 | 0.029 | 0.122 | 0.205 | 0.591 |
 
-That is 0.94, and so about 0.86 of 0.3.0 by an earlier ratio. The first column is the first change, the second the second, and the third the rest. The blocks' signatures are a third, and are [near their roofline](signature-sum.md).
+That is 0.94. **With LTO and beside 0.3.0 it is 0.88:** 0.512 and 0.507 cores against 0.581 and 0.574, on seeds 1 and 2, with the core thread at 0.82. The first column is the first change, the second the second, and the third the rest. The blocks' signatures are a third, and are [near their roofline](signature-sum.md).
 
-**That run's waits were 25 ms longer,** on a machine with no idle time, and half of that was in checking after the close. Batches then grew until 40 ms before the close, which we think filled the last slices. So they now shrink sooner, as the list says. The table was not measured again.
+**That run's waits were 25 ms longer,** on a machine with no idle time, and half of that was in checking after the close. Batches then grew until 40 ms before the close, which we think filled the last slices. So they now shrink sooner, as the list says. Neither comparison was made again. The lab's stage of forwarding now reads about 5 ms longer, and the wait for the close as much shorter.
+
+One comparison was void: `run` starts its validators inside the lab's own program, so an optimised `tidewater` beside it changes nothing. `fleet` on one host does run that.
 
 ## Why forwarding seemed slower
 
