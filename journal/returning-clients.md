@@ -23,12 +23,12 @@ TypeScript has no files, so `readEpochs` returns one digest, which covers the tr
 |---|---|---|
 | before | 1,500 to 1,550, or 145 to 150 with a trusted hash | 27,000, or 580 to 630 with one |
 | no signature twice; a set of the new keys, not of all, in Rust | 76 to 81, in a debug build | 560 to 620 |
-| no map or set of the whole committee for each change | 56 to 57, in a debug build | 300 to 320 |
+| no map or set of the whole committee for each change | 54 to 57, in a release build too | 300 to 320 |
 | seats that all have one shape | | 180 to 210 |
 
 The guess was that the pairings were all of it. Without them, most of the time went into sets of 3,600 keys, made anew for each change. And seats that were made by spreading objects cost V8 about 180 ns a read.
 
-Left: a first visit still takes every pairing, also one that fetches the changes from a node under a trusted hash. A process's first receipt takes TypeScript 1.3 s among 1,200, at any age, to decompress the keys.
+Left: `verify` misses its 50 ms by a tenth at this load, and no quiet machine has timed it. A first visit still takes every pairing, also one that fetches the changes from a node under a trusted hash. A process's first receipt takes TypeScript 1.3 s among 1,200, at any age, to decompress the keys.
 
 ## Paying many from TypeScript
 
