@@ -27,6 +27,10 @@ pub enum Mark {
     Fenced(Slot),
     /// Whether it trails, from now on.
     Trailing(bool),
+    /// It resigned the window that begins with this slot.
+    Resigned(Slot),
+    /// It ended that window early.
+    GaveWay(Slot),
     /// Clients brought it these transfers, named by [`tag`].
     Submitted(Vec<u64>),
     /// It sent these to a leader.
@@ -83,6 +87,8 @@ fn mark(note: &Note) -> Option<Mark> {
         Note::Phase(Phase::Voting) => Mark::Voting,
         Note::Fenced(slot) => Mark::Fenced(*slot),
         Note::Trailing(trails) => Mark::Trailing(*trails),
+        Note::Resigned(slot) => Mark::Resigned(*slot),
+        Note::GaveWay(slot) => Mark::GaveWay(*slot),
         Note::Submitted(ids) => Mark::Submitted(ids.iter().filter_map(tag).collect()),
         Note::Forwarded(ids) => Mark::Forwarded(ids.iter().filter_map(tag).collect()),
         Note::Queued(ids) => Mark::Queued(ids.iter().filter_map(tag).collect()),

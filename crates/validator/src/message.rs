@@ -129,6 +129,8 @@ pub enum Message {
     Trailing,
     /// The sender would need no operator after a power cut. It holds until the sender starts again, and is only for the status.
     ResumesAlone,
+    /// The sender's core thread has lately waited for a core for this percentage of the time. Coming leaders are told, if it is much.
+    Waiting(u8),
 }
 
 /// A [`Seal`] as it travels. With the header, one who lacks the block can ask for its transfers at once.
@@ -367,6 +369,7 @@ impl Message {
             Self::Hello(_) | Self::Welcome(_) | Self::Returning(_) | Self::SpeakUp(_) => Priority::Urgent,
             Self::Witnessed(..) | Self::Words(..) | Self::Seal(_) | Self::Report(_) => Priority::Urgent,
             Self::Suspect(..) | Self::Suspected(..) | Self::Trailing | Self::ResumesAlone => Priority::Urgent,
+            Self::Waiting(_) => Priority::Urgent,
             Self::Relay { .. } | Self::Piece(_) | Self::Forward { .. } | Self::Taken { .. } => Priority::Live,
             Self::WantPieces(_) | Self::WantBlock(_) | Self::WantFinality(_) => Priority::Live,
             Self::Block(BlockReply::Busy { .. }) => Priority::Live,

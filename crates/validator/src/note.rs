@@ -15,6 +15,10 @@ pub enum Note {
     Banned(bool),
     /// Whether it trails, from now on. Its clients are then to take all that is pending elsewhere.
     Trailing(bool),
+    /// It could not keep up, and has voted to skip what is left of its own window, which begins with this slot.
+    Resigned(Slot),
+    /// The same, but it closes the remaining blocks at once.
+    GaveWay(Slot),
     /// It has waited for its fence, and votes and leads from this slot on.
     Fenced(Slot),
     /// It has trusted its log instead, and votes and leads from this slot on.
@@ -96,7 +100,8 @@ counters! {
     SlotsDiskBehind "slots_disk_behind" "Slots in which we lowered our capacity because a vote was waiting for the disk.",
     LateBlocks "late_blocks" "Blocks that were notarized while we were far from done with them.",
     Trailed "trailed" "Times that we began to trail.",
-    WindowsCutShort "windows_cut_short" "Windows of ours that we ended early, because we filled blocks far slower than other leaders.",
+    WindowsResigned "windows_resigned" "Windows of ours that we voted to skip, because we trailed or were far shorter of processor than most.",
+    WindowsCutShort "windows_cut_short" "Windows of ours that we ended early, because we were far slower than other leaders.",
     BlockBytes "block_bytes" "Bytes of transfers in the blocks that we led.",
     LeaderBytes "leader_bytes" "Bytes of pieces that we sent to relays as leader.",
     SlicesRepeated "slices_repeated" "Slices of ours that we dealt again, because too few relays had them.",

@@ -11,6 +11,7 @@ use tidewater_chain::{BlockId, Committee, Delivery, Slot, ValidatorId, Validator
 use tidewater_votor::Votor;
 
 use crate::context::{Context, Lateness};
+use crate::policy::starvation::TRAILING_PERCENT;
 use crate::policy::trailing::{
     LATE_LEADERS, LOSSY_ONE_IN, LOSSY_STAKE_PERCENT, MOST_STRIKES, SPARED_SLOTS, STRIKES,
 };
@@ -58,7 +59,8 @@ impl Trailing {
         let is_calm = !cx.is_line_congested;
         let is_lossy = is_calm && self.is_line_lossy(view.committee());
         let strikes = if lacks(block) && (has_waited(cx, cx.timing.patience) || is_lossy) {
-            self.strikes + 1
+            // A machine that lacks so much of its time will miss the next ones too.
+            (self.strikes + 1).max(if cx.starvation.percent >= TRAILING_PERCENT { STRIKES } else { 0 })
         } else if let Some((late, _)) = overdue.filter(|_| is_calm) {
             self.strikes + u8::from(self.is_late_with_many(cx, view.committee(), late.slot))
         } else if lacks(block) && has_waited(cx, cx.timing.behind) {

@@ -37,6 +37,7 @@ use self::history::History;
 pub use self::html::forecast_page;
 use self::latency::{Backlog, Second, Traffic};
 use self::measure::{Latency, RAMP_US, SETTLE_US, Spans, slowest_per_s};
+pub use self::skips::{Windows, Yielded};
 
 const MAX_SEND_LAG_MS: f64 = 10.0;
 const NEAR_BOUNDARY_US: Micros = 2 * SECOND;

@@ -1,5 +1,7 @@
 //! Which honest leaders were skipped, and whether they had been cut off.
 
+use std::collections::BTreeMap;
+use std::fmt;
 use std::ops::Range;
 
 use serde::Serialize;
@@ -19,6 +21,60 @@ pub(super) struct Skips {
     pub(super) skipped_leaders: Vec<Skipped>,
     /// The honest validators that trailed at some time. Their slots do not count meanwhile.
     pub(super) trailed: Vec<ValidatorId>,
+    /// The first slot of each window that its leader resigned. Those do not count either.
+    resigned_slots: Vec<Slot>,
+    #[serde(flatten)]
+    pub(super) windows: Windows,
+}
+
+/// What became of the windows. Each counts for one of these ends at most.
+#[derive(Debug, Default, PartialEq, Serialize)]
+pub struct Windows {
+    windows: usize,
+    /// Its leader could not keep up, and voted to skip it.
+    windows_resigned: usize,
+    /// It lost a slot otherwise, whether or not its leader was running.
+    windows_skipped: usize,
+    /// Its leader could not keep up, and closed its blocks early.
+    windows_given_up: usize,
+}
+
+/// What a leader said that it did with its window.
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+pub enum Yielded {
+    /// It voted to skip it.
+    Resigned,
+    /// It closed its blocks early.
+    GaveUp,
+}
+
+impl Windows {
+    /// `slots` are in order, each with whether it was skipped.
+    pub fn count(slots: &[(Slot, bool)], yielded: impl Fn(Window) -> Option<Yielded>) -> Self {
+        let mut it = Self::default();
+        for slots in slots.chunk_by(|a, b| Window::of(a.0) == Window::of(b.0)) {
+            it.windows += 1;
+            match (slots.iter().any(|&(_, is_skipped)| is_skipped), yielded(Window::of(slots[0].0))) {
+                (true, Some(Yielded::Resigned)) => it.windows_resigned += 1,
+                (true, _) => it.windows_skipped += 1,
+                (false, Some(Yielded::GaveUp)) => it.windows_given_up += 1,
+                (false, _) => {}
+            }
+        }
+        it
+    }
+}
+
+impl fmt::Display for Windows {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        let Self {
+            windows,
+            windows_resigned: resigned,
+            windows_skipped: skipped,
+            windows_given_up: given_up,
+        } = self;
+        write!(f, "{windows}: {resigned} resigned, {given_up} given up early, {skipped} skipped otherwise")
+    }
 }
 
 /// A window of which some slots were skipped.
@@ -42,12 +98,14 @@ struct Turn {
 
 /// `finals` are the final blocks in order, each with the time that it was first seen.
 pub(super) fn measure(plan: &Plan, chain: &Chain, history: &History, finals: &[(Micros, Header)]) -> Skips {
-    let mut turns = Vec::new();
+    let (mut turns, mut slots, yielded) = (Vec::new(), Vec::new(), yielded(history));
     for pair in finals.windows(2).filter(|pair| pair[0].1.height + 1 == pair[1].1.height) {
         let [(since_us, _), (to_us, child)] = [pair[0], pair[1]];
         for slot in child.skipped_slots().chain([child.slot]) {
             let (leader, during) = (chain.leader(slot), since_us..to_us);
-            if plan.is_honest(leader) && could_lead(history, leader, slot, &during) {
+            slots.push((slot, slot != child.slot));
+            let has_resigned = yielded.get(&Window::of(slot)) == Some(&Yielded::Resigned);
+            if plan.is_honest(leader) && !has_resigned && could_lead(history, leader, slot, &during) {
                 let cut_off = history.was_cut_off(plan, leader, &during);
                 turns.push(Turn { slot, since_us, skipped: slot != child.slot, cut_off });
             }
@@ -72,7 +130,22 @@ pub(super) fn measure(plan: &Plan, chain: &Chain, history: &History, finals: &[(
         connected_leaders_skipped_in_a_row: longest_run(&turns),
         skipped_leaders,
         trailed: plan.ids().filter(|&id| plan.is_honest(id) && !history.trailed(id).is_empty()).collect(),
+        resigned_slots: yielded
+            .iter()
+            .filter(|it| *it.1 == Yielded::Resigned)
+            .map(|it| it.0.first())
+            .collect(),
+        windows: Windows::count(&slots, |window| yielded.get(&window).copied()),
     }
+}
+
+fn yielded(history: &History) -> BTreeMap<Window, Yielded> {
+    let said = history.traces.iter().flatten().filter_map(|(_, mark)| match mark {
+        Mark::Resigned(slot) => Some((Window::of(*slot), Yielded::Resigned)),
+        Mark::GaveWay(slot) => Some((Window::of(*slot), Yielded::GaveUp)),
+        _ => None,
+    });
+    said.collect()
 }
 
 /// A leader that has restarted may lead from its fence on, and not before. The clock cannot tell which slots those are:
@@ -132,6 +205,18 @@ mod tests {
     #[test]
     fn a_leader_that_is_down_again_could_not_lead_beyond_its_fence() {
         assert!(!could_lead(&history(&[(100, 200), (205, 300)]), 0, 41, &(190..210)));
+    }
+
+    #[test]
+    fn a_window_counts_once_and_as_resigned_only_if_it_lost_a_slot() {
+        let slots = Vec::from_iter((1..=Window(6).last()).map(|slot| (slot, [2, 3, 8, 12].contains(&slot))));
+        let yielded = |window: Window| match window.0 {
+            1 | 4 => Some(Yielded::Resigned),
+            2 | 5 => Some(Yielded::GaveUp),
+            _ => None,
+        };
+        let text = Windows::count(&slots, yielded).to_string();
+        assert_eq!(text, "6: 1 resigned, 1 given up early, 2 skipped otherwise");
     }
 
     #[test]

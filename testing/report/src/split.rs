@@ -75,7 +75,8 @@ impl Times {
                         times.finalized.insert(claim.slot(), at_us);
                     }
                 }
-                Mark::Voting | Mark::Fenced(_) | Mark::Trailing(_) => {}
+                Mark::Voting | Mark::Fenced(_) | Mark::Trailing(_) | Mark::Resigned(_) | Mark::GaveWay(_) => {
+                }
             }
         }
         times

@@ -14,7 +14,7 @@ pub(super) fn figure(value: Option<f64>, decimals: usize) -> String {
 
 impl Report {
     /// The main figures, a topic a line.
-    fn headlines(&self) -> [(&'static str, String); 9] {
+    fn headlines(&self) -> [(&'static str, String); 10] {
         let (all, slots, cost) = (&self.all, &self.slots, &self.cost);
         let (ms, tenths) = (|value| figure(value, 0), |value| figure(value, 1));
         let sick: String = self.sick_hosts.keys().map(|address| format!(", without {address}")).collect();
@@ -86,6 +86,7 @@ impl Report {
             ("latency", latency),
             ("blocks", blocks),
             ("skipped", skipped),
+            ("windows", skips.windows.to_string()),
             ("slots", timing),
             ("spread", self.spread.to_string()),
             ("upload", self.upload.to_string()),

@@ -60,6 +60,8 @@ pub(super) struct Plan {
     pub(super) transfers_per_s: u64,
     /// Whether clients also ask for read barriers.
     pub(super) has_barriers: bool,
+    /// Whether some validators are told that they wait for a core, each for a share of the time that changes now and then.
+    pub(super) is_starving: bool,
     /// How long every host takes over each final block.
     pub(super) commit_time: Micros,
     /// How much longer every sync takes. The healing does not end that.
@@ -113,6 +115,7 @@ impl Plan {
             diameter: 100 * MS,
             transfers_per_s: 4,
             has_barriers: false,
+            is_starving: false,
             commit_time: 0,
             sync_time: 0,
             allows_for_disks: false,
@@ -151,6 +154,13 @@ impl Plan {
             retained_blocks: if leaps { self.retained(id) } else { DEFAULT_RETAINED_BLOCKS },
             ..self.tuning
         }
+    }
+
+    /// For what percentage of the time a host waits for a core at this moment.
+    pub(super) fn waiting_percent(&self, host: HostId, now: Micros) -> u32 {
+        let spell = (now + host as Micros * 700 * MS) / (3 * SECOND);
+        let mut rng = seed::rng(self.seed, "starving", (host as u64) << 32 | spell);
+        if rng.random_ratio(1, 4) { rng.random_range(0..=100) } else { 0 }
     }
 
     /// Whether the crash that ends this life of a host is a reboot.

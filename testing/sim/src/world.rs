@@ -8,7 +8,7 @@ use rand::seq::IndexedRandom;
 use rand_chacha::ChaCha8Rng;
 use tidewater_chain::{Batch, Header, Slot, Transfer};
 use tidewater_scenario::seed;
-use tidewater_validator::{Command, Event, Phase};
+use tidewater_validator::{Command, Event, LINKS_INTERVAL, Phase};
 
 use super::agenda::Agenda;
 use super::archiver::Errand;
@@ -42,6 +42,7 @@ pub(super) enum Happening {
     Heal,
     Client,
     Barrier,
+    Starve,
     Follower,
     Review,
 }
@@ -95,6 +96,9 @@ impl<'a> World<'a> {
         agenda.add(0, Happening::Review);
         if plan.has_barriers {
             agenda.add(0, Happening::Barrier);
+        }
+        if plan.is_starving {
+            agenda.add(0, Happening::Starve);
         }
         let follower = (!plan.sources.is_empty()).then(|| Follower::new(plan, cluster));
         follower.iter().for_each(|_| agenda.add(0, Happening::Follower));
@@ -176,6 +180,19 @@ impl<'a> World<'a> {
                     (self.rng.random_range(0..hosts), self.rng.random_range(0..SECOND / hosts as u64));
                 self.agenda.add(self.now + gap, Happening::Barrier);
                 self.deliver(host, Input::Event(Box::new(Event::Barrier(ticket))))?;
+            }
+            Happening::Starve => {
+                self.agenda.add(self.now + LINKS_INTERVAL.as_micros() as Micros, Happening::Starve);
+                for host in 0..self.hosts.len() {
+                    let percent = self.plan.waiting_percent(host, self.now);
+                    // The worst off are behind with their inboxes too, though not so far that they would trail.
+                    let (waited, unread) = (LINKS_INTERVAL * percent / 100, LINKS_INTERVAL * percent / 20);
+                    let (unsent, deliveries) = Default::default();
+                    self.deliver(
+                        host,
+                        Input::Event(Box::new(Event::Links { unsent, unread, waited, deliveries })),
+                    )?;
+                }
             }
             Happening::Follower => self.follow()?,
             Happening::Review => return self.review(),

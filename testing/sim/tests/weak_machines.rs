@@ -55,6 +55,29 @@ fn time_is_stolen_as_from_the_recorded_machines_that_ran_validators() {
     assert!(figure(&robbed, "/p50_ms") > figure(&sound, "/p50_ms") + 200.0, "{robbed}");
 }
 
+/// So many validators with as many tenths of the stake lose a third of their time in short bursts, which none trails for.
+fn robbed(tenths: u32) -> Forecast {
+    play(&format!(
+        "rate = 200\nseconds = 30\n[[group]]\nname = 'weak'\ncount = {tenths}\nstake_percent = {tenths}0\n\
+         machine = {{ stolen_percent = 35, burst_ms = 20 }}"
+    ))
+}
+
+#[test]
+fn a_starved_minority_resigns_its_windows_ahead_of_time() {
+    let forecast = robbed(3);
+    let has = |counter| forecast.figures["counters"].get(counter).is_some();
+    assert!(forecast.passed() && !has("timeouts") && !has("trailed"), "{forecast}");
+    assert!((2.0..12.0).contains(&figure(&forecast, "/windows_resigned")), "{forecast}");
+    assert_eq!(figure(&forecast, "/windows_skipped"), 0.0, "{forecast}");
+}
+
+#[test]
+fn a_starved_majority_goes_on_leading() {
+    let forecast = robbed(8);
+    assert!(forecast.passed() && figure(&forecast, "/windows_resigned") == 0.0, "{forecast}");
+}
+
 #[test]
 fn shared_cores_and_roaming_clients_fare_alike_on_any_number_of_threads() {
     let scenario = "rate = 500\nseconds = 3\nclients = 200\n[forecast]\ncores = 1\nper_machine = 2\n\

@@ -35,12 +35,25 @@ pub(super) struct Dealer {
     being_coded: BTreeMap<(Slot, u8), Time>,
     waiting: BTreeMap<Time, Vec<(ValidatorId, Vec<Message>)>>,
     echoes: Echoes,
+    /// When the last slice that was dealt again has left.
+    repeated_by: Time,
+    /// When we last looked for one that is lost.
+    looked_at: Time,
 }
 
 impl Dealer {
     pub(super) fn new(relays: Relays) -> Self {
-        let (being_coded, waiting, echoes) = Default::default();
-        Self { relays, seating: None, liars_gain_percent: 0, being_coded, waiting, echoes }
+        let (being_coded, waiting, echoes, repeated_by, looked_at) = Default::default();
+        Self {
+            relays,
+            seating: None,
+            liars_gain_percent: 0,
+            being_coded,
+            waiting,
+            echoes,
+            repeated_by,
+            looked_at,
+        }
     }
 
     /// Lines up the relays for a new block.
@@ -78,10 +91,17 @@ impl Dealer {
 
     /// Deals again, to other relays, the pieces of a slice of which too many did not reach theirs. Our own share is left out, for no
     /// validator relays a piece twice.
+    ///
+    /// Slices go one at a time, for every relay sends its piece to all. If we have just been stopped, the echoes are still unread.
     pub(super) fn repeat_lost(&mut self, cx: &mut Context, peers: &Peers) {
-        for lost in self.echoes.take_lost(cx.now) {
+        let was_stopped = cx.now > std::mem::replace(&mut self.looked_at, cx.now) + cx.timing.jitter;
+        if !was_stopped
+            && cx.now >= self.repeated_by
+            && let Some(lost) = self.echoes.take_lost(cx.now)
+        {
+            self.repeated_by = cx.now + cx.timing.repeat_spread;
             cx.effects.count(Counter::SlicesRepeated, 1);
-            self.deal_by(cx, peers, lost, cx.now + cx.timing.repeat_spread);
+            self.deal_by(cx, peers, lost, self.repeated_by);
         }
     }
 
@@ -156,6 +176,7 @@ impl Dealer {
 mod tests {
     use super::*;
     use crate::testing::Bench;
+    use crate::{Command, Note};
 
     /// When each hand of a full slice leaves, in milliseconds.
     fn departures(validators: usize, gone_by_ms: u64) -> Vec<u128> {
@@ -169,6 +190,26 @@ mod tests {
             .iter()
             .map(|hand| hand.at.since_start().as_millis())
             .collect()
+    }
+
+    #[test]
+    fn a_leader_that_was_stopped_reads_its_echoes_first_and_then_deals_one_slice_again_at_a_time() {
+        let mut bench = Bench::new(&[1; 20]);
+        let mut dealer = Dealer::new(bench.relays.clone());
+        dealer.seat(&mut bench.cx, &bench.peers);
+        for index in 0..12 {
+            let coded =
+                CodedSlice::encode(1, index, false, vec![0; 9_000], Redundancy::LEAST, &*bench.cx.signer);
+            dealer.echoes.expect(coded, vec![Echo::new(1, vec![0], Time::from_millis(100))]);
+        }
+        let repeats = [300, 20, 20, 20].map(|ms| {
+            bench.wait(Duration::from_millis(ms));
+            dealer.repeat_lost(&mut bench.cx, &bench.peers);
+            let is_repeat =
+                |it: &&Command| matches!(it, Command::Note(Note::Count(Counter::SlicesRepeated, _)));
+            bench.commands().iter().filter(is_repeat).count()
+        });
+        assert_eq!(repeats, [0, 1, 0, 1]);
     }
 
     #[test]

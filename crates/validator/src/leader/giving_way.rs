@@ -7,10 +7,10 @@ use std::collections::VecDeque;
 
 use tidewater_chain::{Header, Slot, Window};
 
-use crate::Time;
 use crate::context::Context;
 use crate::flow::Shape;
 use crate::policy::leader::{COMPARED_BLOCKS, SLOW_PERCENT, UNLOADED_ONE_IN};
+use crate::{Counter, Note, Time};
 
 #[derive(Debug, Default)]
 pub(super) struct GivingWay {
@@ -31,20 +31,34 @@ impl GivingWay {
         }
     }
 
-    /// Our block of `slot` has closed on a backlog, after we had `tried` so many transfers for it. Says whether we give way now.
-    pub(super) fn on_backlog(&mut self, cx: &Context, slot: Slot, tried: usize, shape: Shape) -> bool {
+    /// Our block of `slot` has closed on a backlog, after we had `tried` so many transfers for it.
+    pub(super) fn on_backlog(&mut self, cx: &mut Context, slot: Slot, tried: usize, shape: Shape) {
         // Where all are as slow, a change of leader only wastes what has been checked.
         let Some(&best) = self.others.iter().max().filter(|_| cx.now < self.final_at + cx.timing.stall)
         else {
-            return false;
+            return;
         };
         let theirs = match best {
             _ if best < tried / UNLOADED_ONE_IN => shape.limit,
             _ if shape.is_own_limit => best,
             _ => best.min(shape.limit),
         };
-        let (window, percent) = (Window::of(slot), SLOW_PERCENT[usize::from(!Window::starts_at(slot))]);
-        tried * 100 < theirs * percent && self.window.replace(window) != Some(window)
+        if tried * 100 < theirs * SLOW_PERCENT[usize::from(!Window::starts_at(slot))] {
+            self.end(cx, Window::of(slot));
+        }
+    }
+
+    /// Whether we are starved, and it shows. Many a starved leader gets by, and to change leaders in a hurry costs more than that.
+    pub(super) fn is_failing(&self, cx: &Context, shape: Shape) -> bool {
+        let is_throttled = self.others.iter().any(|theirs| shape.limit * 100 < theirs * SLOW_PERCENT[1]);
+        cx.starvation.is_acute && (cx.unread >= cx.timing.behind || (shape.is_own_limit && is_throttled))
+    }
+
+    pub(super) fn end(&mut self, cx: &mut Context, window: Window) {
+        if self.window.replace(window) != Some(window) {
+            cx.effects.count(Counter::WindowsCutShort, 1);
+            cx.effects.note(Note::GaveWay(window.first()));
+        }
     }
 
     pub(super) fn ends(&self, window: Window) -> bool {
@@ -68,7 +82,8 @@ mod tests {
             cx.now = Time::from_millis(ago_ms);
         }
         let shape = Shape { limit, is_own_limit, redundancy: Redundancy::LEAST, is_tight: false };
-        it.on_backlog(&cx, Window(9).first() + 1, tried, shape) && it.ends(Window(9)) && !it.ends(Window(10))
+        it.on_backlog(&mut cx, Window(9).first() + 1, tried, shape);
+        it.ends(Window(9)) && !it.ends(Window(10))
     }
 
     #[test]
@@ -78,6 +93,19 @@ mod tests {
         assert!(gives_way(loaded, 6_000, 6_000, true), "its own limit is as slow");
         assert!(gives_way(Some((0, 400)), 6_000, 24_000, false), "others have had no load");
         assert!(!gives_way(loaded, 15_000, 24_000, false));
+    }
+
+    #[test]
+    fn a_starved_leader_is_failing_only_if_it_is_behind_or_has_throttled_itself() {
+        let is_failing = |is_acute, unread_ms, limit, is_own_limit| {
+            let (Bench { mut cx, .. }, it) =
+                (Bench::new(&[1; 4]), GivingWay { others: [19_000].into(), ..GivingWay::default() });
+            (cx.starvation.is_acute, cx.unread) = (is_acute, std::time::Duration::from_millis(unread_ms));
+            it.is_failing(&cx, Shape { limit, is_own_limit, redundancy: Redundancy::LEAST, is_tight: false })
+        };
+        assert!(is_failing(true, 100, 24_000, false) && is_failing(true, 0, 6_000, true));
+        assert!(!is_failing(true, 60, 15_000, true) && !is_failing(true, 0, 6_000, false));
+        assert!(!is_failing(false, 900, 6_000, true), "any leader can be flooded");
     }
 
     #[test]

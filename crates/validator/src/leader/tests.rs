@@ -44,6 +44,37 @@ impl First {
 }
 
 #[test]
+fn a_failing_leader_resigns_until_it_has_sealed_a_block_and_then_closes_the_rest_at_once() {
+    let mut first = First::new(0);
+    let resigns = |First(bench, ours): &mut First, is_failing: bool| {
+        (bench.cx.starvation.is_starved, bench.cx.starvation.is_acute) = (true, true);
+        bench.cx.unread = if is_failing { bench.cx.timing.behind } else { Duration::ZERO };
+        ours.window_to_resign(&bench.cx, view!(bench), SHAPE)
+    };
+    assert_eq!([true, false].map(|is_failing| resigns(&mut first, is_failing)), [Some(Window(1)), None]);
+    first.next_block(Some(1));
+    assert_eq!(resigns(&mut first, true), None);
+    let sealed_at = first.0.cx.now;
+    assert_eq!([(); 3].map(|()| first.next_block(Some(1)).unwrap().header().slot), [2, 3, 4]);
+    assert!(first.0.cx.now < sealed_at + first.0.cx.timing.jitter);
+}
+
+#[test]
+fn a_starved_leader_resigns_the_next_window_only_while_that_costs_no_time() {
+    let test = TestChain::new(&[1; 100]);
+    let me = test.chain.leader(Window(2).first());
+    let mut bench = Bench::of(test, me);
+    let ours = Leader::new(&bench.cx, &bench.committee, 1, 0, &Recovered::default());
+    assert_eq!(ours.window_to_resign(&bench.cx, view!(bench), SHAPE), None);
+    bench.cx.starvation.is_starved = true;
+    let resigns = [1, 2, 3].map(|slot| {
+        bench.certify(Claim::Notar(BlockId { slot, hash: Hash::ZERO }));
+        ours.window_to_resign(&bench.cx, view!(bench), SHAPE)
+    });
+    assert_eq!(resigns, [Some(Window(2)), Some(Window(2)), None]);
+}
+
+#[test]
 fn an_empty_block_is_one_slice_while_the_network_is_congested() {
     let slices = |queue_ms| {
         let mut first = First::new(0);

@@ -44,6 +44,15 @@ fn one_whose_workers_miss_three_blocks_trails_until_it_has_made_up_for_them() {
 }
 
 #[test]
+fn one_that_lacks_a_third_of_its_time_trails_after_one_late_block_and_not_without() {
+    let mut bench = swamped(&[1; 20]);
+    bench.cx.starvation.percent = 33.0;
+    let mut slots = others_slots(&bench);
+    assert!(slots.by_ref().take(9).all(|slot| keep_up(&mut bench, slot) == Lateness::OnTime));
+    assert_eq!(miss(&mut bench, slots.next().unwrap()), Lateness::Trailing);
+}
+
+#[test]
 fn one_that_the_certificates_wait_for_never_trails() {
     let mut bench = swamped(&[1; 20]);
     assert!(others_slots(&bench).take(50).all(|slot| keep_up(&mut bench, slot) == Lateness::OnTime));

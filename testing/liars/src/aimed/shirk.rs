@@ -1,6 +1,6 @@
 //! Aims at the routing around those who trail.
 //!
-//! In each window some liars say that they trail, which leaves more of the relaying and collecting to the others. Those relay
+//! In each window some liars say that they trail and are starved, which leaves more of the relaying and collecting to the others. Those relay
 //! nothing, and serve no repair. All vote at once and report no limit, so that certificates wait for as few as can be.
 
 use std::time::Duration;
@@ -21,7 +21,11 @@ impl Tactic for Shirk {
     fn on_step(&mut self, scene: &mut Scene, window: Window) {
         if scene.now >= self.next_word && scene.plot.draw((window, scene.plot.me), 2) == 0 {
             self.next_word = scene.now + REPEAT;
-            scene.send(Duration::ZERO, &Vec::from_iter(scene.plot.peers()), vec![Message::Trailing]);
+            scene.send(
+                Duration::ZERO,
+                &Vec::from_iter(scene.plot.peers()),
+                vec![Message::Trailing, Message::Waiting(u8::MAX)],
+            );
         }
     }
 

@@ -427,6 +427,7 @@ impl Mangle for Message {
         match self {
             _ if dice.one_in(10) => mangle_bytes(self, dice),
             Self::Votes(votes) => votes.mangle(dice),
+            Self::Waiting(percent) => *percent = dice.number(0, u8::MAX.into()) as u8,
             Self::Ready | Self::Trailing | Self::ResumesAlone => {
                 *self = Self::Returning(dice.number(0, u64::MAX))
             }

@@ -41,6 +41,7 @@ mod second_absence;
 mod second_word;
 mod skipping_ahead;
 mod spent_heights;
+mod starving;
 mod stragglers;
 mod stutter;
 mod thin_archive;

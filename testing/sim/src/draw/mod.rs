@@ -85,6 +85,9 @@ pub(crate) const GUARDIAN_SEEDS: Range<u64> = 78_000_000..79_000_000;
 /// As [`EPOCH_SEEDS`], but operators give their validators intents. In a quarter, the first change is the upgrade to protocol 3.
 pub(crate) const INTENT_SEEDS: Range<u64> = 79_000_000..80_000_000;
 
+/// In all of these, and in no others, validators turn starved and recover. Their other faults are drawn as usual.
+pub(crate) const STARVING_SEEDS: Range<u64> = 72_000_000..73_000_000;
+
 /// Each of these has the plan of the seed that is this range's start lower, on protocol 3. If its committee changes, half
 /// begin on that seed's protocol, and upgrade.
 pub(crate) const PROTOCOL_3_SEEDS: Range<u64> = 3_000_000_000..4_000_000_000;
@@ -104,6 +107,8 @@ impl Plan {
             return Self::draw_with_lie(seed, Lie::Mangle);
         } else if SHIRK_SEEDS.contains(&seed) {
             return Self::draw_with_lie(seed, Lie::Shirk);
+        } else if STARVING_SEEDS.contains(&seed) {
+            return Self { is_starving: true, ..Self::draw_for_protocol_1(seed) };
         } else if MONEY_SEEDS.contains(&seed) {
             return Self::draw_with_money(seed);
         } else if GUARDIAN_SEEDS.contains(&seed) {

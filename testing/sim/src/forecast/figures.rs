@@ -45,7 +45,7 @@ impl Figures<'_> {
         let skipped = share(honest.clone().filter(|row| row.transfers.is_none()).count(), honest.count());
         let steady: Vec<_> = self.steady().map(|diary| &diary.received).collect();
         let [bytes, datagrams] = received::per_transfer(&steady, self.receipts(&load));
-        let figures = json!({
+        let mut figures = json!({
             "seed": plan.scenario.seed,
             "validators": plan.roles.len(),
             "forecast": self.stage.machines,
@@ -70,6 +70,8 @@ impl Figures<'_> {
             "received_datagrams_per_transfer": datagrams,
             "counters": counters(self.diaries).collect::<BTreeMap<_, _>>(),
         });
+        let windows = json!(slots::windows(self.rows));
+        windows.as_object().into_iter().flatten().for_each(|(key, count)| figures[key] = count.clone());
         with_latency(figures, &all)
     }
 

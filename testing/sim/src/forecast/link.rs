@@ -139,7 +139,7 @@ impl Link {
         let unsent = self.queue.live_wait(Duration::from_nanos(now)).unwrap_or_default();
         let unread =
             Duration::from_nanos(self.inbox.unread_since.map_or(0, |since| now.saturating_sub(since)));
-        Event::Links { unsent, unread, deliveries: self.meter.read() }
+        Event::Links { unsent, unread, waited: Duration::ZERO, deliveries: self.meter.read() }
     }
 
     /// The session of a `run` that is leaving, and the counter of its first datagram.

@@ -96,6 +96,11 @@ impl Processors {
         self.stretch = [weighed, nice_stretch].map(|it| it.max(1.0) * supply.cost_factor);
     }
 
+    /// How long work of this `cost` takes here on a core of its own.
+    pub(super) fn alone(&self, cost: Nanos) -> Nanos {
+        self.supply.as_ref().map_or(cost, |supply| (cost as f64 * supply.cost_factor) as Nanos)
+    }
+
     /// When `strand` can run, if it wants to `at` some time.
     pub(super) fn resume(&self, strand: Strand, at: Nanos) -> Nanos {
         self.next_run(strand, at).start

@@ -5,6 +5,7 @@ use std::fmt;
 use std::ops::Range;
 
 use tidewater_chain::{Slot, TRANSFER_BYTES, ValidatorId, Window};
+use tidewater_report::{Windows, Yielded};
 use tidewater_scenario::stake::TOTAL_STAKE;
 
 use super::diary::{Diary, Milestones};
@@ -54,6 +55,7 @@ pub(super) struct Row {
     pub(super) slot: Slot,
     leader_id: ValidatorId,
     pub(super) leader: Leader,
+    yielded: Option<Yielded>,
     closed_ms: Option<u64>,
     /// None if it was skipped.
     pub(super) transfers: Option<u32>,
@@ -109,7 +111,9 @@ pub(super) fn rows(stage: &Stage, diaries: &[Diary], run: &Range<Nanos>) -> Vec<
         let was_cut_off = |split: &Range<Nanos>| {
             split.contains(&first_certified) && at(leader_id, slot).certified.is_none_or(|it| it >= split.end)
         };
+        let yielded = diaries[usize::from(leader_id)].yielded.get(&Window::of(slot)).copied();
         let present = diaries[usize::from(leader_id)].was_present(start)
+            && yielded != Some(Yielded::Resigned)
             // It resigns during the window before.
             && (blocks.contains_key(&slot) || !is_spared(leader_id, window_start.saturating_sub(STALL_MS * MS), start))
             && (blocks.contains_key(&slot) || !splits.iter().any(was_cut_off))
@@ -122,6 +126,7 @@ pub(super) fn rows(stage: &Stage, diaries: &[Diary], run: &Range<Nanos>) -> Vec<
                 (true, false) => Leader::Absent,
                 (true, true) => Leader::Honest,
             },
+            yielded,
             closed_ms: closed.map(|at| at / MS),
             transfers: blocks.get(&slot).copied(),
             leader_bytes,
@@ -147,6 +152,11 @@ pub(super) fn honest_leaders_skipped(rows: &[Row]) -> (usize, usize) {
     let skipped: Vec<_> = windows.map(|rows| rows.iter().any(|row| row.transfers.is_none())).collect();
     let runs: Vec<_> = skipped.split(|skipped| !skipped).map(<[bool]>::len).collect();
     (runs.iter().sum(), runs.into_iter().max().unwrap_or(0))
+}
+
+pub(super) fn windows(rows: &[Row]) -> Windows {
+    let slots = Vec::from_iter(rows.iter().map(|row| (row.slot, row.transfers.is_none())));
+    Windows::count(&slots, |window| rows.iter().find(|row| Window::of(row.slot) == window)?.yielded)
 }
 
 impl Row {

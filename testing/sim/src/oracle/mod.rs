@@ -352,6 +352,7 @@ impl<'a> Oracle<'a> {
                 self.desks[usize::from(id)].trails = *trails;
                 self.paths.reach("a validator trails");
             }
+            Note::Resigned(slot) if self.plan.is_starving => self.progress.on_resigned(*slot),
             Note::Certified(certificate) => {
                 self.ballots.check_certificate(certificate)?;
                 self.memory.on_certified(id, certificate);

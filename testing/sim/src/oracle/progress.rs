@@ -87,6 +87,8 @@ pub(super) struct Progress<'a> {
     /// By epoch.
     highest_certified: BTreeMap<u64, Slot>,
     first_skip_at: BTreeMap<Window, Micros>,
+    /// The windows that starved leaders have resigned.
+    resigned: BTreeSet<Window>,
 }
 
 impl<'a> Progress<'a> {
@@ -106,7 +108,12 @@ impl<'a> Progress<'a> {
             news_at: 0,
             highest_certified: BTreeMap::new(),
             first_skip_at,
+            resigned: BTreeSet::new(),
         }
+    }
+
+    pub(super) fn on_resigned(&mut self, slot: Slot) {
+        self.resigned.insert(Window::of(slot));
     }
 
     pub(super) fn on_start(&mut self, now: Micros, id: ValidatorId, tip: Slot, log: &Recovered) {
@@ -302,6 +309,7 @@ impl<'a> Progress<'a> {
             let excused = (is_sudden && self.plan.disk_allowance() > 0)
                 || doubted_at
                     <= self.owed_since(leader, slot).saturating_add(SETTLING + self.plan.disk_allowance())
+                || self.resigned.contains(&Window::of(slot))
                 || self.runners.get(&leader).is_some_and(|it| it.led == Some(Window::of(slot)));
             require!(
                 slot == header.slot || excused,
