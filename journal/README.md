@@ -338,6 +338,8 @@ A page called *attacked* tells of an attempt to break a design, and is listed af
 - [Where the time goes](where-the-time-goes.md): the main job among 1,200, phase by phase, against its limit
 - [Uneven machines in a forecast](uneven-machines.md): the collapse of 0.3.0 among 1,200, and the model that shows it
 - [A slow validator should cost no more than a dead one](slow-validators.md): the causes, the remedies, and how one that trails is routed around
+- [A starved leader resigns](resigning.md): the signal, the comparison with peers, and why a long wait is not yet a failure
+- [What a change of leader costs](change-of-leader.md): the bound on any gain at short slots, and why none was taken
 - [Routing around slow validators, attacked](slow-validators-attacked.md): floods, overload, small chains, and the share for catching up
 
 ## Patches that were set aside
@@ -345,6 +347,7 @@ A page called *attacked* tells of an attempt to break a design, and is listed af
 The page that links to each says what it gained, and why it was not taken.
 
 - [`begin-during-a-skip`](patches/begin-during-a-skip.patch): when a fifth dies, beginning a block during a skip
+- [`change-of-leader`](patches/change-of-leader.patch): closing on the likely parent, and making up for a late first block
 - [`confirm-loss-in-large-committees`](patches/confirm-loss-in-large-committees.patch): confirming a loss before it counts, in large committees
 - [`confirm-loss-in-small-committees`](patches/confirm-loss-in-small-committees.patch): the same in small ones
 - [`trim-by-present-loss`](patches/trim-by-present-loss.patch): leaving out the links that lose most now
@@ -732,6 +735,7 @@ The first 47 are numbered by their harm, worst first. Those that are still open 
 - [711. After an overload, blocks went straight back to a size that the line does not carry](bugs/bug-711-the-first-measure-was-too-high.md)
 - [801. A wholly new committee could never change again](bugs/bug-801-peaks-only-at-the-boundary.md)
 - [800. `enact` refused just after the last upgrade](bugs/bug-800-enact-saw-a-former-link.md)
+- [720. A leader that had been stopped dealt all its slices again at once](bugs/bug-720-a-stopped-leader-dealt-all-again.md)
 - [700. Unchecked slices of a rival held up the notarized block](bugs/bug-700-a-rival-holds-up-the-fetch.md)
 - [701. One peer's flood passed for a slow machine](bugs/bug-701-a-flood-passes-for-a-backlog.md)
 - [702. Those who came back could not gain on the chain](bugs/bug-702-too-small-a-share-to-gain.md)

@@ -100,7 +100,7 @@ That went so in the worst of them:
 | lean, and 20% | 610 / 966; 651 / 996\* | 14; 24% |
 | lean, and 14% | 682 / **1,670** | 42% |
 
-That is too few runs to call a gain, and too low a threshold harms. It is a sketch: the simulator has no such signal, the promises do not excuse such a leader, and nobody has attacked it.
+That is too few runs to call a gain, and too low a threshold harms. It is a sketch: the simulator has no such signal, the promises do not excuse such a leader, and nobody has attacked it. [Other rules](resigning.md) have since taken its place.
 
 ## After, among 1,200
 

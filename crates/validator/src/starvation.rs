@@ -1,5 +1,6 @@
 //! Who is far shorter of processor than most. Such a validator may keep up as a voter, and so never trail, but leading more than
-//! doubles its work. So it does not lead: see `docs/design/flow.md`.
+//! doubles its work. So it does not lead, and leaders treat it as one that is late.
+//! See `docs/design/flow.md`.
 //!
 //! Each measures the share of the time in which its core thread could have run, and had no core. Whoever waits much tells the
 //! coming leaders, and silence means that one does not. Where all wait alike, nobody is starved, for no other would lead better.
@@ -59,8 +60,8 @@ impl Starvation {
         self.theirs.insert(from, (percent.min(100), now));
     }
 
-    /// To be called on every tick.
-    pub(crate) fn tick(&mut self, cx: &mut Context, view: View, is_voting: bool) {
+    /// Returns the peers that are starved, if we are to lead soon. To be called on every tick.
+    pub(crate) fn tick(&mut self, cx: &mut Context, view: View, is_voting: bool) -> Vec<ValidatorId> {
         let ready = view.votor().ready_window();
         let leaders: ValidatorSet = cx.coming_leaders(ready.first(), ANNOUNCED_WINDOWS).collect();
         if is_voting {
@@ -72,11 +73,11 @@ impl Starvation {
         let is_informed = self.told_since.is_some_and(|since| cx.now >= since + cx.timing.standstill);
 
         let ours = self.ours.iter().map(|&(_, percent)| percent as u8).min().unwrap_or(0);
-        let is_judged = is_informed && cx.starvation.percent >= LEAST_PERCENT;
-        let bar = if is_judged { self.bar(view, (ours, cx.me)) } else { f64::INFINITY };
+        let bar = if is_informed { self.bar(view, (ours, cx.me)) } else { f64::INFINITY };
         cx.starvation.is_starved = f64::from(ours) >= bar;
         let led = self.led.iter().map(|&(_, percent)| f64::from(percent)).fold(0.0, f64::max);
         cx.starvation.is_acute = cx.starvation.percent >= bar.max(led * TIMES_THE_USUAL);
+        self.theirs.iter().filter(|(_, it)| f64::from(it.0) >= bar).map(|(&peer, _)| peer).collect()
     }
 
     fn tell(&mut self, cx: &mut Context, leaders: &ValidatorSet) {

@@ -64,7 +64,7 @@ fn a_starved_leader_resigns_the_next_window_only_while_that_costs_no_time() {
     let test = TestChain::new(&[1; 100]);
     let me = test.chain.leader(Window(2).first());
     let mut bench = Bench::of(test, me);
-    let ours = Leader::new(&bench.cx, &bench.committee, 1, 0, &Recovered::default());
+    let ours = Leader::new(&bench.cx, &bench.committee, 1, &Recovered::default());
     assert_eq!(ours.window_to_resign(&bench.cx, view!(bench), SHAPE), None);
     bench.cx.starvation.is_starved = true;
     let resigns = [1, 2, 3].map(|slot| {

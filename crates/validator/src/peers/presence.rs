@@ -92,7 +92,7 @@ impl Presence {
         self.peers[peer].trails_until = now + self.timing.silence;
     }
 
-    /// Whether `peer` has lately said that it trails. Only the coming leaders are told, unless it collects votes.
+    /// Whether `peer` has lately said that it is late, or has been starved. Only the coming leaders are told, unless it collects votes.
     pub(crate) fn trails(&self, now: Time, peer: ValidatorId) -> bool {
         now < self.peers[peer].trails_until
     }

@@ -65,6 +65,18 @@ fn liars_neither_make_one_starved_among_equals_nor_keep_a_starved_fifth_from_kno
 }
 
 #[test]
+fn a_coming_leader_judges_its_peers_by_the_same_bar() {
+    let starved = |others| {
+        let mut coming = Coming::new();
+        coming.play(2_000, 0, others);
+        let Coming { bench, it, .. } = &mut coming;
+        it.tick(&mut bench.cx, view!(bench), true).len()
+    };
+    assert_eq!(starved(&[(0..35, 40), (35..99, 20)]), 35);
+    assert_eq!(starved(&[(0..45, 40), (45..99, 20)]), 0);
+}
+
+#[test]
 fn the_dead_do_not_count_as_well_fed() {
     assert!(!Coming { heard: 64, ..Coming::new() }.play(5_000, 50, &[(0..30, 50)]).0);
 }
