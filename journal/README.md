@@ -736,6 +736,7 @@ The first 47 are numbered by their harm, worst first. Those that are still open 
 - [801. A wholly new committee could never change again](bugs/bug-801-peaks-only-at-the-boundary.md)
 - [800. `enact` refused just after the last upgrade](bugs/bug-800-enact-saw-a-former-link.md)
 - [720. A leader that had been stopped dealt all its slices again at once](bugs/bug-720-a-stopped-leader-dealt-all-again.md)
+- [721. A sound leader gave way after a skipped window](bugs/bug-721-a-sound-leader-gave-way-after-a-skip.md)
 - [700. Unchecked slices of a rival held up the notarized block](bugs/bug-700-a-rival-holds-up-the-fetch.md)
 - [701. One peer's flood passed for a slow machine](bugs/bug-701-a-flood-passes-for-a-backlog.md)
 - [702. Those who came back could not gain on the chain](bugs/bug-702-too-small-a-share-to-gain.md)

@@ -53,7 +53,18 @@ In this `third-crowded`, seven weak windows come in a row, and only three can be
 | `third-crowded` | 997; **3,295**; not run | 990; 965; **5,220** |
 
 In that last run the weak third asked for blocks of 7,500 before any was late with one, and was on time with those. That is why leaders now treat the starved as late.
-RESULTS
+
+## On real processes
+
+These ran once each on a crowded machine, so they are provisional. All was carried, and no generator ran late. The first three came before leaders treated the starved as late, and all before [bug 721](bugs/bug-721-a-sound-leader-gave-way-after-a-skip.md) was mended.
+
+| scenario, seed and seconds | p50 / p99 | windows: resigned; given up; skipped otherwise; in all |
+|---|---|---|
+| `uneven-crowded`, 7201, 15 | 622 / 895 | 2; 0; 0; 12 |
+| `uneven-stolen`, 7201, 20 | 601 / 925 | 2; 0; 0; 15 |
+| `uneven-third-crowded`, 7205, 20 | 787 / **1,778** | 6; 1; 0; 19 |
+| the same, 7206, 30 | 740 / 1,058 | 12; 0; 0; 31 |
+| `uneven-third-dead`, 7207, 30 | 749 / **1,440** | 0; 1; 18; 37 |
 
 ## What failed
 

@@ -4,6 +4,7 @@
 //! closes its remaining blocks at once. No slot is skipped, and nobody waits for a timeout.
 
 use std::collections::VecDeque;
+use std::time::Duration;
 
 use tidewater_chain::{Header, Slot, Window};
 
@@ -31,8 +32,17 @@ impl GivingWay {
         }
     }
 
-    /// Our block of `slot` has closed on a backlog, after we had `tried` so many transfers for it.
-    pub(super) fn on_backlog(&mut self, cx: &mut Context, slot: Slot, tried: usize, shape: Shape) {
+    /// Our block of `slot` has closed on a backlog, after we had `tried` so many transfers while it was `open`.
+    pub(super) fn on_backlog(
+        &mut self,
+        cx: &mut Context,
+        slot: Slot,
+        (tried, open): (usize, Duration),
+        shape: Shape,
+    ) {
+        // After a skipped window a first block is open for only a moment.
+        let tried =
+            (tried as f64 * cx.timing.slot.div_duration_f64(open.max(cx.timing.tick)).max(1.0)) as usize;
         // Where all are as slow, a change of leader only wastes what has been checked.
         let Some(&best) = self.others.iter().max().filter(|_| cx.now < self.final_at + cx.timing.stall)
         else {
@@ -82,7 +92,7 @@ mod tests {
             cx.now = Time::from_millis(ago_ms);
         }
         let shape = Shape { limit, is_own_limit, redundancy: Redundancy::LEAST, is_tight: false };
-        it.on_backlog(&mut cx, Window(9).first() + 1, tried, shape);
+        it.on_backlog(&mut cx, Window(9).first() + 1, (tried, Duration::from_millis(400)), shape);
         it.ends(Window(9)) && !it.ends(Window(10))
     }
 
@@ -96,11 +106,24 @@ mod tests {
     }
 
     #[test]
+    fn a_first_block_is_not_small_for_having_been_open_only_a_moment() {
+        let gives_way = [125, 400].map(|open_ms| {
+            let Bench { mut cx, .. } = Bench::new(&[1; 4]);
+            let mut it = GivingWay { others: [24_000].into(), ..GivingWay::default() };
+            let shape =
+                Shape { limit: 24_000, is_own_limit: false, redundancy: Redundancy::LEAST, is_tight: false };
+            it.on_backlog(&mut cx, Window(9).first(), (6_900, Duration::from_millis(open_ms)), shape);
+            it.ends(Window(9))
+        });
+        assert_eq!(gives_way, [false, true]);
+    }
+
+    #[test]
     fn a_starved_leader_is_failing_only_if_it_is_behind_or_has_throttled_itself() {
         let is_failing = |is_acute, unread_ms, limit, is_own_limit| {
             let (Bench { mut cx, .. }, it) =
                 (Bench::new(&[1; 4]), GivingWay { others: [19_000].into(), ..GivingWay::default() });
-            (cx.starvation.is_acute, cx.unread) = (is_acute, std::time::Duration::from_millis(unread_ms));
+            (cx.starvation.is_acute, cx.unread) = (is_acute, Duration::from_millis(unread_ms));
             it.is_failing(&cx, Shape { limit, is_own_limit, redundancy: Redundancy::LEAST, is_tight: false })
         };
         assert!(is_failing(true, 100, 24_000, false) && is_failing(true, 0, 6_000, true));
