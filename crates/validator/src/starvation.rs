@@ -16,17 +16,6 @@ use crate::policy::starvation::{COMPARED_LEADERS, LEAST_PERCENT, LONGEST_LOOK, M
 use crate::view::View;
 use crate::{Message, Recipients, Time};
 
-/// What the other components go by.
-#[derive(Debug, Default)]
-pub(crate) struct Findings {
-    /// For how much of the time we have lately waited.
-    pub(crate) percent: f64,
-    /// That has been far more than most do. Only a coming leader knows.
-    pub(crate) is_starved: bool,
-    /// It is so at this moment, and far more than the last leaders did in their turns. So leading does not explain it.
-    pub(crate) is_acute: bool,
-}
-
 #[derive(Debug, Default)]
 pub(crate) struct Starvation {
     /// Our own percentage at each recent look. The oldest is as old as the news of a peer's rise may be.
