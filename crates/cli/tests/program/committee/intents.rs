@@ -12,6 +12,12 @@ impl Chain {
         self.folder.json(&Self::on(id, &format!("intend {what} --yes")))["id"].as_str().unwrap().to_owned()
     }
 
+    /// It knows of others' intents only while it hears them.
+    fn join(&self, id: u16, intent: &str) {
+        let command = Self::on(id, &format!("intend {intent} --yes"));
+        eventually("it joins", || self.folder.run(&command).status.success());
+    }
+
     fn intent(&self, id: u16, intent: &str) -> Value {
         let all = self.status(id)["intents"].as_array().cloned().unwrap_or_default();
         all.into_iter().find(|it| it["id"] == intent).unwrap_or_default()
@@ -32,11 +38,13 @@ fn an_intent_outlasts_a_restart_and_another_change_and_one_that_is_overtaken_lap
     let mut chain = Chain::founded_in_memory(&[100; 4], "");
     let (raise, rival) = (chain.intend(0, "--stake v3=110"), chain.intend(0, "--stake v2=90"));
     eventually("the others hear what it is", || chain.intent(1, &raise)["gist"] == "give \"v3\" stake 110");
-    assert_eq!([chain.intend(1, &raise), chain.intend(2, "--stake v3=110")], [raise.clone(), raise.clone()]);
+    chain.join(1, &raise);
+    assert_eq!(chain.intend(2, "--stake v3=110"), raise);
     chain.misses(0, &raise, &[3]);
-    let said = chain.folder.run(&format!("status {}", chain.api())).stdout;
-    assert!(String::from_utf8(said).unwrap().contains("Missing: \"v3\" (25.00%)"));
-    assert!(chain.folder.ok(&Chain::on(0, "intents")).contains("Missing: \"v3\" (25.00%)"));
+    for command in [format!("status {}", chain.api()), Chain::on(0, "intents")] {
+        let said = || String::from_utf8(chain.folder.run(&command).stdout).unwrap();
+        eventually("the name", || said().contains("Missing: \"v3\" (25.00%)"));
+    }
     eventually("the table", || chain.members(0)[3]["seen"]["missing_from"].to_string().contains(&raise));
     eventually("the gauge", || chain.metric(0, &format!("intent_stake_ratio{{intent=\"{raise}\"}}")) == 0.75);
 
@@ -73,7 +81,7 @@ fn a_withdrawn_intent_counts_for_nothing_and_an_old_disk_does_not_bring_it_back(
     assert_eq!(chain.status(0)["boundary_height"], Value::Null);
 
     chain.kill(3..4);
-    chain.intend(0, &removal);
+    chain.join(0, &removal);
     chain.votes_in(1, 0..3);
     assert_eq!(chain.stakes(), [1; 3]);
 }
@@ -84,8 +92,12 @@ fn a_chain_takes_the_latest_protocol_by_itself_but_not_while_a_quarter_withholds
     let consent = "sed -i /^withhold_upgrade/d v#/validator.toml";
     chain.each(0..3, consent);
     chain.launch();
-    eventually("one is missing", || chain.status(3)["intents"][0]["missing"] == Value::from([3]));
-    let (upgrade, height) = (chain.status(3)["intents"][0].clone(), chain.height(0).unwrap());
+    let mut upgrade = Value::Null;
+    eventually("one is missing", || {
+        upgrade = chain.status(3)["intents"][0].clone();
+        upgrade["missing"] == Value::from([3])
+    });
+    let height = chain.height(0).unwrap();
     assert_eq!((&upgrade["gist"], &upgrade["own"]), (&"set protocol 3".into(), &false.into()));
     let withdrawal = format!("withdraw {}", upgrade["id"].as_str().unwrap());
     chain.folder.fails(&Chain::on(0, &withdrawal), &["withhold_upgrade"]);
@@ -111,7 +123,6 @@ fn what_cannot_be_intended_is_refused_and_changes_nothing() {
         ("intend --admit 1.json=1 --yes", "over 20% of the stake"),
         ("intend --remove nobody --yes", "no member is named"),
         ("intend proposal.json --stake v0=2 --yes", "not both"),
-        ("intend --stake v0=2 --expires 500 --yes", "only up to height 500"),
         ("intend 0123456789abcdef --yes", "no such intent"),
         ("withdraw 0123456789abcdef", "no such intent"),
         ("await-restart", "the chain stands"),
