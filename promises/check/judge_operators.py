@@ -38,9 +38,7 @@ def decide(j: "Judge") -> None:
             small, too_small = status["links"]["small_mtu"], status["links"]["too_small_mtu"]
             peers = {peer for peer in r.validators if peer != node and r.ran(peer, r.end, r.end)}
             j.case("D64", peers <= set(small) and not too_small, f"validator {node} ends with small_mtu {small}, too_small_mtu {too_small}")
-        if r.lines["install"] and r.lines["install"][-1].get("is_old"):
-            j.case("D84", status["healthy"] and status["phase"] == "voting", f"validator {node} does not end healthy and voting")
-        elif r.lines["install"]:
+        if r.lines["install"]:
             j.case("D65", r.is_upgraded(node, r.end) and status["healthy"], f"node {node} does not end upgraded and healthy")
             passed = any(q["validator"] == node and q["path"] == "/v1/barrier" and q["status"] == 200 for q in j.requests)
             j.case("D65", passed, f"node {node} never passed a barrier, so it may still run the old program")

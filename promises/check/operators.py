@@ -147,17 +147,8 @@ class Operators(Side):
     def do_install(self) -> None:
         """Puts today's program in the place of the old one, as a package does. Each node's next start is its upgrade."""
         (self.out / "old-programs/new").symlink_to(self.program)
-        (self.out / "old-programs/old").symlink_to((self.out / "old-programs/tidewater").resolve())
         (self.out / "old-programs/new").replace(self.out / "old-programs/tidewater")
         self.note("install")
-
-    def do_go_back(self) -> None:
-        """Puts the old program back, and deletes the new anchor of the one validator that has been upgraded, and is down."""
-        if (anchors := Path("/run/tidewater")).exists():  # The lab of 0.3.0 names a place for them that both programs use.
-            (anchor,) = (path for path in anchors.iterdir() if path.is_file() and not path.suffix)
-            anchor.unlink()
-        (self.out / "old-programs/old").replace(self.out / "old-programs/tidewater")
-        self.note("install", is_old=True)
 
     def hang_up(self, child: "subprocess.Popen[bytes]", command: str) -> None:
         child.send_signal(signal.SIGHUP)

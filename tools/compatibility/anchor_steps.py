@@ -1,4 +1,4 @@
-"""Runs the guides' own commands that change the anchor's device, and that go back to release 0.1.0."""
+"""Runs the guides' own commands that change the anchor's device."""
 
 import re
 from pathlib import Path
@@ -14,7 +14,7 @@ def commands(guide: str, heading: str) -> str:
     return block[1]
 
 
-def start_and_stop(box: Sandbox, program: str | Path) -> None:
+def start_and_stop(box: Sandbox, program: str) -> None:
     box.start("validator", f"exec {program} run")
     process = box.running["validator"]
     eventually("its start", lambda: process.poll() is not None or get(0, "/v1/status"))
@@ -22,11 +22,11 @@ def start_and_stop(box: Sandbox, program: str | Path) -> None:
     box.stop("validator")
 
 
-def check_anchor_steps(box: Sandbox, old_program: Path) -> None:
-    box.run(f"{old_program} keygen validator validator.key")
-    box.run(f"{old_program} entry --key validator.key --name test --address 127.0.0.1:8600 > entry.json")
+def check_anchor_steps(box: Sandbox) -> None:
+    box.run("tidewater keygen validator validator.key")
+    box.run("tidewater entry --key validator.key --name test --address 127.0.0.1:8600 > entry.json")
     box.run("tidewater keygen account shop.key; echo $(tidewater address shop.key),1000000000 > balances.csv")
-    box.run(f"{old_program} genesis --name test-keys-only --balances balances.csv entry.json=1")
+    box.run("tidewater genesis --name test-keys-only --balances balances.csv entry.json=1")
     box.run("tidewater config > validator.toml; tidewater init")
     box.run("sed -i 's/^anchor_on_device.*/anchor_on_device = true/' validator.toml")
     copy = commands("operating.md", "On a device").splitlines()[0]
@@ -38,9 +38,3 @@ def check_anchor_steps(box: Sandbox, old_program: Path) -> None:
         start_and_stop(box, "tidewater")
         anchor = Path((box.folder / "data/anchored-at").read_text())
         assert anchor.is_relative_to(device), f"the anchor stays at {anchor}"
-    config = box.folder / "validator.toml"
-    config.write_text('max_log_gb = 9\nsources = [\n  "http://127.0.0.1:8701",\n]\nlink_versions = [3, 5]\n' + config.read_text())
-    going_back = commands("upgrading.md", "Going back to 0.1.0").replace("/var/lib/tidewater/", "")
-    box.run(re.sub(r"/etc/[\w.]+/", "", going_back))
-    start_and_stop(box, old_program)
-    start_and_stop(box, "tidewater")

@@ -1,13 +1,12 @@
 #!/usr/bin/env python3
-"""A chain that an earlier release has started is upgraded in turn under load, and then changes its committee: `check_upgrade.py OLD_PROGRAM`.
+"""A chain that the last release has started is upgraded in turn under load, and then changes its committee: `check_upgrade.py OLD_PROGRAM`.
 
-One validator, a follower and a payer keep the old program across the change. Those of 0.1.0 may stop, but must say nothing false. Later ones must go on.
+One validator, a follower and a payer keep the old program across the change. They must go on.
 Today's program is the one named by $TIDEWATER, or else the debug build. Nothing here is timed.
 """
 
 import itertools
 import json
-import math
 import re
 import sys
 import tempfile
@@ -97,22 +96,19 @@ def pay(box: Sandbox, program: str, amount: int) -> int:
     return box.attempt(f"{program} transfer {order} --api {APIS} --timeout 8").returncode
 
 
-def change_committee(box: Sandbox) -> tuple[int, int]:
-    """Returns a height that the old nodes proved just before the change, and the boundary's once the new committee is past it."""
+def change_committee(box: Sandbox) -> int:
+    """Returns the boundary's height, once the new committee is past it."""
     for node in (NEWCOMER, NEW_KEY):
         prepare(box, NEW, node)
         start(box, NEW, node)
     box.run(f"{NEW} propose --admit {NEWCOMER}.json=40 --replace test-{REPLACED}={NEW_KEY}.json --api {APIS} > proposal.json; mkdir approvals")
     for node in (0, 1, REPLACED, NEWCOMER, NEW_KEY):
         box.run(f"{NEW} approve proposal.json --key {node}.key --out approvals/{node}.json --yes --api {APIS}")
-    proven: int = fetch(0, "/v1/status")["height"]
-    for node in (LAGGARD, FOLLOWER):
-        fetch(node, f"/v1/blocks/{proven}")
     boundary: int = json.loads(box.run(f"{NEW} enact proposal.json approvals --json --api {APIS}"))["boundary_height"]
     for node in (0, 1, NEWCOMER, NEW_KEY):
         wait_for_height(node, boundary + 1)
         wait_until_voting(node)
-    return proven, boundary
+    return boundary
 
 
 def is_unwell(node: int, boundary: int) -> bool:
@@ -148,21 +144,6 @@ def check_old_blocks(node: int, proven: int) -> None:
         assert essence(fetch(node, path)) == essence(fetch(0, path)), f"old node {node} has another block at height {height}"
 
 
-def check_old_nodes(box: Sandbox, proven: int, boundary: int) -> None:
-    laggard = box.running[str(LAGGARD)]
-    eventually("the old validator to stop, or to say that it is unwell", lambda: laggard.poll() or is_unwell(LAGGARD, boundary))
-    assert not laggard.poll() or "is not the certified one" in box.log(str(LAGGARD)), "the old validator has stopped for another reason"
-    # At any moment it may fetch a snapshot that names the change, blame its ledger and stop. Alone, it shows what it has.
-    box.stop(str(LAGGARD))
-    box.run(f"nft 'table inet alone {{ chain input {{ type filter hook input priority 0; udp dport {8600 + LAGGARD} drop; }}; }}'")
-    start(box, OLD, LAGGARD)
-    wait_for_height(LAGGARD, 1)
-    for node in (LAGGARD, FOLLOWER):
-        eventually(f"old node {node} to say that it is unwell", lambda: is_unwell(node, boundary))  # noqa: B023
-        check_old_blocks(node, proven)
-    box.run("nft delete table inet alone")
-
-
 def check_old_nodes_go_on(boundary: int) -> None:
     for node in (LAGGARD, FOLLOWER):
         wait_for_height(node, boundary + 1)
@@ -170,8 +151,7 @@ def check_old_nodes_go_on(boundary: int) -> None:
         check_old_blocks(node, fetch(node, "/v1/status")["height"])
 
 
-def check_payments(box: Sandbox, statuses: dict[int, int], boundary: float) -> None:
-    """The old program can verify no block beyond `boundary`."""
+def check_payments(box: Sandbox, statuses: dict[int, int]) -> None:
     # Whatever is still under way has expired a replay window later.
     wait_for_height(0, tip := fetch(0, "/v1/status")["height"] + 16)
     blocks = {height: fetch(NEWCOMER, f"/v1/blocks/{height}")["transfers"] for height in range(1, tip + 1)}
@@ -180,12 +160,10 @@ def check_payments(box: Sandbox, statuses: dict[int, int], boundary: float) -> N
         assert len(heights) in {0: [1], 1: [0], 3: [0, 1]}[status], f"paying {amount} gave {status}, and it is at the heights {heights}"
         if status == 0:
             check_receipt(box, f"receipt-{amount}.json")
-            block = json.loads((box.folder / f"receipt-{amount}.json").read_text())["block"]
-            is_old = heights[0] + len(block["descendants"]) <= boundary
-            assert (box.attempt(f"{OLD} verify receipt-{amount}.json").returncode == 0) == is_old, f"the old `verify` misjudges {heights}"
+            box.run(f"{OLD} verify receipt-{amount}.json")
 
 
-def check(box: Sandbox, knows_epochs: bool) -> None:
+def check(box: Sandbox) -> None:
     launch(box)
     chain_id, over = fetch(0, "/v1/status")["chain_id"], threading.Event()
     amounts, statuses = itertools.count(1), dict[int, int]()
@@ -201,32 +179,16 @@ def check(box: Sandbox, knows_epochs: bool) -> None:
                 upgrade(box, node)
             answer = box.attempt(f"{OLD} confirm --config 0.toml")
             assert "no answer" not in answer.stderr and "vot" in answer.stdout + answer.stderr, f"the old `confirm` is not answered: {answer}"
-            proven, boundary = change_committee(box)
+            boundary = change_committee(box)
         finally:
             over.set()
         eventually("a payment in the new epoch", lambda: pay_once(NEW) == 0)
-        if knows_epochs:
-            # On a busy machine a transfer with so short a life may truly expire. `check_payments` judges every try.
-            eventually("an old payer's payment in the new epoch", lambda: pay_once(OLD) == 0)
-        else:
-            assert pay_once(OLD) != 0, "the old payer took a receipt that it cannot verify"
-    if knows_epochs:
-        check_old_nodes_go_on(boundary)
-    else:
-        check_old_nodes(box, proven, boundary)
+        # On a busy machine a transfer with so short a life may truly expire. `check_payments` judges every try.
+        eventually("an old payer's payment in the new epoch", lambda: pay_once(OLD) == 0)
+    check_old_nodes_go_on(boundary)
     box.run(f"{NEW} epochs --api {APIS}")
-    check_payments(box, statuses | payers[0].result() | payers[1].result(), math.inf if knows_epochs else boundary)
+    check_payments(box, statuses | payers[0].result() | payers[1].result())
 
-    box.stop("1")
-    if knows_epochs:
-        start(box, OLD, 1)
-        wait_until_voting(1)
-        assert not fetch(1, "/v1/status")["lacks_log"], "the old program did not take back its folder"
-        box.stop("1")
-    else:
-        refusal = box.attempt(f"{OLD} run --config 1.toml --api 127.0.0.1:8701")
-        assert refusal.returncode == 1 and "format" in refusal.stderr, f"the old program did not refuse a folder with epochs: {refusal.stderr}"
-    start(box, NEW, 1)
     for node in (LAGGARD, FOLLOWER):
         upgrade(box, node)
     for node in (0, 1, LAGGARD, NEWCOMER, NEW_KEY, FOLLOWER):
@@ -237,11 +199,9 @@ def check(box: Sandbox, knows_epochs: bool) -> None:
 def main() -> None:
     if sys.argv[1:2] == ["--inside"]:
         with sandbox(PROGRAM, Path(sys.argv[2])) as box:
-            knows_epochs = box.attempt(f"{OLD} epochs --help").returncode == 0
-            check(box, knows_epochs)
-        if not knows_epochs:
-            with sandbox(PROGRAM, Path(sys.argv[2], "anchor")) as box:
-                check_anchor_steps(box, Path(sys.argv[2], OLD))
+            check(box)
+        with sandbox(PROGRAM, Path(sys.argv[2], "anchor")) as box:
+            check_anchor_steps(box)
         return
     if len(sys.argv) != 2:
         sys.exit(__doc__)

@@ -1,7 +1,7 @@
 // What an account holds. With no height to go by, an answer must reflect a read barrier.
 
 import { bool, money, optional, struct, u64 } from "./codec.js";
-import { hasCode, Problem } from "./errors.js";
+import { Problem } from "./errors.js";
 import type { Question } from "./failover.js";
 import { BalanceProof, SnapshotCertificate, type Header } from "./formats.js";
 import type { Api } from "./http.js";
@@ -119,9 +119,7 @@ export class Balances {
 
 async function read(api: Api, address: string, least: number): Promise<Balance> {
   const path = `/v1/accounts/${address}`;
-  // A node of 0.1.0 knows no `min_height`.
-  const plainly = (error: unknown) => (hasCode(error, ["malformed"]) ? api.request(path) : Promise.reject(error));
-  const { balance, height, frozen } = Balance.read(await api.since(least).request(path).catch(plainly));
+  const { balance, height, frozen } = Balance.read(await api.since(least).request(path));
   ensureReached(height, least);
   return { balance: BigInt(balance), height, ...(frozen && { frozen }) };
 }

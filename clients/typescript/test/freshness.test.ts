@@ -187,16 +187,12 @@ test("a node that is cut off cannot tell a new client that a paid transfer has n
   assert.equal(await new Client(chain, [await balancer(context, [nodeAt(3)])]).receipt(id), undefined);
 });
 
-test("a balance of any age is asked for with min_height, unless the node does not know that", async (context) => {
-  for (const knows of [true, false]) {
-    const refusal: Answer = knows ? [503, { code: "catching_up" }] : [400, { code: "malformed" }];
-    const node: Node = (url, request) =>
-      url.searchParams.has("min_height") === knows || url.pathname === "/v1/status"
-        ? nodeAt(3, false)(url, request)
-        : refusal;
-    const client = new Client(chain, [await balancer(context, [node])]);
-    assert.equal((await client.balanceSince(shop, 0, AbortSignal.timeout(20_000))).height, 3);
-  }
+test("a balance of any age is asked for with min_height", async (context) => {
+  const refusal: Answer = [503, { code: "catching_up" }];
+  const node: Node = (url, request) =>
+    url.searchParams.has("min_height") || url.pathname === "/v1/status" ? nodeAt(3, false)(url, request) : refusal;
+  const client = new Client(chain, [await balancer(context, [node])]);
+  assert.equal((await client.balanceSince(shop, 0, AbortSignal.timeout(20_000))).height, 3);
 });
 
 test("a proven balance is not of a snapshot below the barrier, whether or not it has changed since", async (context) => {

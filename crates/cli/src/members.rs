@@ -5,7 +5,7 @@ use std::process::ExitCode;
 use std::time::Duration;
 
 use anyhow::{Result, bail};
-use tidewater_api::{Code, MemberStatus, Members, Seen, Validators};
+use tidewater_api::{MemberStatus, Members, Seen, Validators};
 use tidewater_client::{Endpoint, within};
 
 use crate::connection::Api;
@@ -79,11 +79,6 @@ pub(crate) async fn fetch(endpoints: &[Endpoint]) -> Result<(&Endpoint, Members)
     for endpoint in endpoints {
         match within(TIMEOUT, endpoint.get("/v1/members")).await {
             Ok(members) => return Ok((endpoint, members)),
-            Err(fault) if fault.code() == Some(Code::NotFound) => {
-                faults.push(format!(
-                    "{endpoint} runs release 0.1.0, which has no table of members; ask another"
-                ));
-            }
             Err(fault) => faults.push(format!("{endpoint} {fault}")),
         }
     }

@@ -1,7 +1,7 @@
 //! What an account holds.
 
 use parking_lot::Mutex;
-use tidewater_api::{Account, Code, MoneyStatus};
+use tidewater_api::{Account, MoneyStatus};
 use tidewater_chain::{Address, Height};
 
 use crate::{Client, Endpoint, Error, Fault};
@@ -95,12 +95,7 @@ impl Client {
         let wanted = least.max(self.floor.get());
         let node = validator.clone().since(wanted);
         let question = || async {
-            let answer = match node.account(address).await {
-                // A node of 0.1.0 knows no `min_height`.
-                Err(fault) if fault.code() == Some(Code::Malformed) => validator.account(address).await,
-                answer => answer,
-            };
-            match answer? {
+            match node.account(address).await? {
                 account if account.address != *address => Err(Fault::Wrong("another account's balance")),
                 Account { height, .. } if height < wanted => Err(Fault::Behind { height, wanted }),
                 account => Ok(account),

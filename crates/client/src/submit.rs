@@ -188,14 +188,7 @@ impl Client {
         least: Option<Height>,
     ) -> Result<TransferStatus, Fault> {
         let wait = self.timing.request / 2;
-        if let Some(least) = least {
-            match node.clone().since(least).submit(transfer, wait).await {
-                // A node of 0.2.0 takes no `min_height` here.
-                Err(fault) if fault.code() == Some(Code::Malformed) => {}
-                answer => return answer,
-            }
-        }
-        node.submit(transfer, wait).await
+        least.into_iter().fold(node.clone(), Endpoint::since).submit(transfer, wait).await
     }
 }
 

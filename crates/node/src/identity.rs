@@ -50,11 +50,10 @@ impl Identity {
             }
         };
         check_moved(&chain, config)?;
-        let (is_on_device, former_anchor) = (config.anchor_outlasts_reboot(), config.anchor.clone());
+        let is_on_device = config.anchor_outlasts_reboot();
         let is_sealed_to_disk = config.disk_is_never_rolled_back;
-        let former_secret = Hash::of(&[b"tidewater turns", &keys.link_secret()]);
-        let owner =
-            Owner { validator: me, anchors, is_on_device, is_sealed_to_disk, former_anchor, former_secret };
+        let secret = Hash::of(&[b"tidewater turns", &keys.link_secret()]);
+        let owner = Owner { validator: me, anchors, is_on_device, is_sealed_to_disk, secret };
         Ok(Self { chain, me, keys, owner, keepsakes, bearings })
     }
 }

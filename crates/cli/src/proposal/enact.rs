@@ -125,7 +125,7 @@ impl Enact {
             ensure!(
                 faults.iter().filter(|(_, fault)| fault.code() == Some(Code::NotFound)).count()
                     < endpoints.len(),
-                "neither a follower nor release 0.1.0 takes a proposal; name a validator with --api"
+                "a follower takes no proposal; name a validator with --api"
             );
             sleep(patience).await;
             if client.sync_epochs().await.is_ok() && super::successor(chain, proposal).is_some() {

@@ -122,32 +122,6 @@ async fn a_url_with_no_api_does_not_end_the_wait_for_a_barrier() {
     }
 }
 
-/// A known issue. That release takes no `min_height`. The first two offers go to it, and all else to a current node.
-#[tokio::test]
-#[should_panic(expected = "its second refusal is believed")]
-async fn behind_one_url_a_payment_gets_past_a_cut_off_node_of_release_0_2_0() {
-    use axum::extract::Request;
-    use axum::middleware::{Next, from_fn};
-    use axum::response::IntoResponse;
-
-    static OFFERS_WITH_A_HEIGHT: AtomicUsize = AtomicUsize::new(0);
-    let balance = async |request: Request, next: Next| {
-        let has_height = request.uri().query().is_some_and(|it| it.contains("min_height"));
-        let is_offer = request.uri().path() == "/v1/transfers";
-        OFFERS_WITH_A_HEIGHT.fetch_add((is_offer && has_height).into(), Relaxed);
-        if !is_offer || OFFERS_WITH_A_HEIGHT.load(Relaxed) > 1 {
-            return next.run(request).await;
-        }
-        let code = if has_height { Code::Malformed } else { Code::InsufficientFunds };
-        (StatusCode::from_u16(code.status()).unwrap(), Json(Problem::from(code))).into_response()
-    };
-    let url = crate::fake::serve(Conduct::default().router().layer(from_fn(balance))).await;
-    let outcome = patient(Client::new(Arc::clone(&CHAIN.chain), vec![url])).submit(&paid(2, 1)).await;
-    let is_refused = outcome.as_ref().is_err_and(|it| it.heard(Code::InsufficientFunds));
-    assert!(!is_refused || OFFERS_WITH_A_HEIGHT.load(Relaxed) != 1, "its second refusal is believed");
-    assert_eq!(outcome.ok(), receipt_of(&paid(2, 1)));
-}
-
 /// Each offer goes to the node that is cut off, if a look at the other's status comes between them.
 #[tokio::test]
 async fn a_batch_gets_past_a_cut_off_node_that_takes_every_other_request() {

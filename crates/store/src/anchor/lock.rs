@@ -20,8 +20,8 @@ use crate::seal::{checksum, encode, seal, unseal};
 
 const BOOT_ID: &str = "/proc/sys/kernel/random/boot_id";
 
-/// What a mark of release 0.1.0 has in the place of a [`Seal`]'s tag.
-pub(super) const UNTAGGED: u16 = 0;
+/// What a retired mark has in the place of a [`Seal`]'s tag.
+const UNTAGGED: u16 = 0;
 
 /// These seal a validator's marks. They are the same for every data folder, so that its anchor also belies those that it has
 /// used before.
@@ -47,8 +47,8 @@ impl Seeds {
 
 /// Ties a mark to one file, so that a copy which was saved somewhere and put back vouches for nothing.
 ///
-/// The checksum is that of release 0.1.0, so that a downgrade can withdraw the mark. The file's id goes in the two bytes that
-/// were spare, and is mixed into the folder's.
+/// The checksum does not depend on the file, so that a start with another anchor can withdraw the mark. The file's id goes in the
+/// tag, and is mixed into the folder's.
 #[derive(Clone, Copy)]
 struct Seal {
     seed: u64,

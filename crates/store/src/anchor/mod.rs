@@ -7,9 +7,9 @@
 //! one anchor on a machine, whatever its user, config or data folder, and does not run without the lock on it.
 
 mod disk;
+mod former;
 mod lock;
 mod machine;
-mod migration;
 mod note;
 mod place;
 mod signing;
@@ -23,9 +23,9 @@ use std::time::Duration;
 use borsh::{BorshDeserialize, BorshSerialize};
 use tidewater_chain::{Hash, SigningState, ValidatorId};
 
+use self::former::FormerAnchors;
 pub use self::lock::AnchorLock;
 pub use self::machine::former_machine;
-use self::migration::FormerAnchors;
 pub use self::signing::SigningFile;
 use crate::error::{Context, Error, Result};
 use crate::folder::Folder;
@@ -56,24 +56,14 @@ pub struct Owner {
     pub is_on_device: bool,
     /// Whether that device may be the data folder's own, which is then never rolled back. The anchor is sealed to its serial.
     pub is_sealed_to_disk: bool,
-    /// The anchor that the config named for release 0.1.0.
-    pub former_anchor: Option<PathBuf>,
-    /// Something that only its key gives, by which that release named the links that note who has run it.
-    pub former_secret: Hash,
+    /// Something that only its key gives.
+    pub secret: Hash,
 }
 
 impl Owner {
     /// A validator whose anchor is in the folder `anchors` until the next reboot.
     pub fn new(validator: ValidatorId, anchors: PathBuf) -> Self {
-        let (former_anchor, former_secret) = (None, Hash::ZERO);
-        Self {
-            validator,
-            anchors,
-            is_on_device: false,
-            is_sealed_to_disk: false,
-            former_anchor,
-            former_secret,
-        }
+        Self { validator, anchors, is_on_device: false, is_sealed_to_disk: false, secret: Hash::ZERO }
     }
 
     /// The file of its anchor.
@@ -83,7 +73,7 @@ impl Owner {
 
     /// Tells its key from the others that have had its index, and gives no secret away.
     fn key_id(&self) -> u64 {
-        checksum(0, &Hash::of(&[b"tidewater/tally", &self.former_secret.0]).0)
+        checksum(0, &Hash::of(&[b"tidewater/tally", &self.secret.0]).0)
     }
 
     /// How long ago its anchor last followed a log with votes. That is for ever, if it shows none.
@@ -113,7 +103,6 @@ struct Mark {
 struct Digest {
     bytes: u32,
     /// Of the frames' heads among them, or zero if there are none. Each head has its body's checksum, so this outlasts damage to a body.
-    /// Release 0.1.0 put the upper half of the first checksum here.
     heads: u32,
 }
 
@@ -156,8 +145,6 @@ pub(crate) enum Purpose {
 pub(crate) struct Anchor {
     pub(crate) lock: Arc<AnchorLock>,
     pub(crate) signing: Arc<SigningFile>,
-    /// Their locks keep release 0.1.0 from starting beside us.
-    _former: FormerAnchors,
     /// The data folder, until it has been told that this machine's anchor follows it.
     unnoted: Option<PathBuf>,
     salt: u64,
@@ -174,7 +161,7 @@ pub(crate) struct Anchor {
 impl Anchor {
     pub(crate) fn claim(owner: &Owner, folder: &Folder, purpose: Purpose) -> Result<Self> {
         let lock = Arc::new(AnchorLock::take(owner, folder, purpose)?);
-        let mut former = FormerAnchors::find(owner, folder, &lock)?;
+        let former = FormerAnchors::find(folder, &lock)?;
         let vote = lock.shows_vote().then_some(&lock.place.path).or(former.with_vote());
         // Before anything changes, so that a refusal costs nothing and can be repeated.
         if let (Purpose::Init, Some(path)) = (purpose, vote) {
@@ -182,19 +169,14 @@ impl Anchor {
         }
         let has_voted = vote.is_some();
         let signing = SigningFile::open(&lock)?;
-        // Release 0.1.0 has run since we last did, and has recorded nothing there.
-        if former.has_mark() {
-            signing.clear()?;
-        }
         if purpose == Purpose::Init {
             signing.write(&SigningState::default())?;
         }
-        former.hand_over(&lock, folder)?;
+        former.retire(folder, has_voted)?;
         note::replace(&folder.dir, &lock.place)?;
         Ok(Self {
             lock,
             signing: Arc::new(signing),
-            _former: former,
             unnoted: Some(folder.dir.clone()),
             salt: folder.label.salt,
             tail: Vec::new(),

@@ -1,7 +1,7 @@
 //! The data folder's note of where its anchor is.
 //!
 //! A log must not go on without that anchor, which would then vouch for a copy of the log as it is now. So a start with another
-//! anchor retires the noted one first. Release 0.1.0 reads the same notes, and does the same.
+//! anchor retires the noted one first.
 
 use std::ffi::OsString;
 use std::os::unix::ffi::{OsStrExt, OsStringExt};
@@ -23,7 +23,7 @@ pub(super) fn read(note: &Path) -> io::Result<Option<PathBuf>> {
 }
 
 /// Notes the `place` in the data folder `dir`.
-pub(super) fn write(dir: &Path, place: &Place) -> Result<()> {
+fn write(dir: &Path, place: &Place) -> Result<()> {
     let name = if place.is_on_device { ON_DEVICE } else { IN_MEMORY };
     let (note, anchor) = (dir.join(name), fs::canonicalize(&place.path).context("read", &place.path)?);
     if read(&note).ok().flatten().as_ref() != Some(&anchor) {

@@ -187,19 +187,6 @@ fn a_witness_attests_from_its_fence_on_and_not_before() {
     assert_eq!(voter.witnessed(), [first]);
 }
 
-/// A known issue. Release 0.2.0 attested one window further than it could vote, and nothing shows that it was the last to run.
-#[test]
-#[should_panic(expected = "it has attested another block in that slot")]
-fn a_witness_does_not_contradict_what_release_0_2_0_attested_in_the_window_of_its_fence() {
-    let (mut voter, fence) = (Voter::new(), Window(1).plus(SKIP_AHEAD_WINDOWS + 1).first());
-    let [attested_before, other] = [A, B].map(|block| Header { slot: fence, ..block });
-    (1..fence).for_each(|slot| voter.0.certify(Claim::Skip(slot)));
-    voter.1.on_fenced(&mut voter.0.cx, voter.0.consensus.votor(), fence);
-    voter.hear(other, [1]);
-    let agrees = voter.witnessed().iter().all(|&it| it == attested_before);
-    assert!(agrees, "it has attested another block in that slot");
-}
-
 #[test]
 fn a_word_is_recorded_before_it_leaves_and_a_restart_repeats_it_and_sits_out_nothing() {
     let mut voter = Voter::new();

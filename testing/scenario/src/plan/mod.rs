@@ -221,7 +221,6 @@ impl Plan {
             key: format!("{id}.key").into(),
             anchor_on_device: false,
             disk_is_never_rolled_back: false,
-            anchor: None,
             data_dir,
             listen: Some(bind),
             moved: self.founders().filter(has_moved).map(|id| (self.name(id), self.address(id))).collect(),

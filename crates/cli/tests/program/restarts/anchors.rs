@@ -325,13 +325,6 @@ fn a_device_vouches_for_no_copy_after_a_run_whose_config_did_not_ask_for_it() {
     chain.lack_logs(0..1);
 }
 
-#[test]
-fn a_missing_device_that_a_config_of_the_first_release_names_stops_the_start() {
-    let mut chain = Chain::prepare(1);
-    chain.set(0, "anchor = '/mnt/unmounted/anchor'");
-    does_not_start(&mut chain, "mount its device");
-}
-
 /// A snapshot can be rolled back with no reboot.
 #[test]
 fn a_link_to_the_file_system_of_the_data_folder_is_refused_whatever_the_config_says() {
@@ -371,6 +364,6 @@ fn a_new_key_can_init_on_the_machine_of_its_indexes_former_holder() {
     chain.each(0..1, "rm -rf v#/data v#/.tidewater-*");
     chain.folder.fails(&Chain::on(0, "init"), &["has voted"]);
     let rules = tidewater_chain::Chain::from_json(chain.folder.read("genesis.json").as_bytes()).unwrap();
-    let heir = Owner { former_secret: Hash::of(&[b"another key"]), ..Owner::new(0, chain.folder.anchors()) };
+    let heir = Owner { secret: Hash::of(&[b"another key"]), ..Owner::new(0, chain.folder.anchors()) };
     tidewater_store::init_as(Some(&heir), chain.folder.path("heir"), &rules).unwrap();
 }

@@ -8,7 +8,6 @@ use std::{fs, thread};
 
 use rustix::process::{Uid, geteuid};
 
-use super::anchors::start_after;
 use super::chain::Chain;
 use crate::common::eventually;
 
@@ -59,24 +58,4 @@ fn nor_answer_for_one_that_is_down() {
         return eprintln!("skipped: only root can play another user");
     }
     squatted().folder.fails(&Chain::on(0, "confirm"), &["no validator is running", "user 65534"]);
-}
-
-/// Every start looks for the anchors of release 0.1.0 in shared memory, where `fusermount` lets any user mount over a file of
-/// its own. Nobody else may look at such a mount, or with `allow_other` it never answers. Only root can act in another's name.
-#[test]
-fn a_strangers_mount_in_shared_memory_neither_stops_nor_hangs_a_start() {
-    let mut chain = Chain::launched(1);
-    let name = format!("/dev/shm/tidewater-{}", chain.folder.anchor(0).file_name().unwrap().display());
-    let names = [format!("{name}.0"), name];
-    for more in ["", ",allow_other"] {
-        chain.running.clear();
-        let options = format!("rootmode=100000,user_id={NOBODY},group_id={NOBODY}{more}");
-        let mount = |fd: u8, at: &str| {
-            format!("touch {at} && exec {fd}<> /dev/fuse && mount -ci -t fuse -o fd={fd},{options} none {at}")
-        };
-        if start_after(&mut chain, &format!("{} && {}", mount(3, &names[0]), mount(4, &names[1]))) {
-            chain.needs_no_operator(0);
-        }
-        names.iter().for_each(|name| drop(fs::remove_file(name)));
-    }
 }

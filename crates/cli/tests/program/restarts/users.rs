@@ -164,19 +164,6 @@ fn root_retires_another_users_anchor_when_a_devnet_takes_over_the_key() {
     machine.0.await_operators(0..1);
 }
 
-/// As when release 0.1.0 was once run with `sudo`.
-#[test]
-fn an_upgrade_gives_the_command_that_hands_over_an_old_anchor_of_roots() {
-    let Some(mut machine) = Machine::launched() else { return };
-    let former = format!("/dev/shm/tidewater-{}", machine.0.folder.anchor(0).file_name().unwrap().display());
-    machine.0.each(0..1, &format!("umask 077 && touch {former} {former}.5e5e"));
-    machine.start(FIRST);
-    is_refused(&mut machine.0, "another user has it");
-    machine.obey(&machine.0.folder.read("0.log"));
-    machine.vote(FIRST);
-    machine.0.each(0..1, &format!("rm {former} {former}.5e5e"));
-}
-
 /// A local chain's folder is in shared memory, where its name is free after a reboot.
 #[test]
 fn a_folder_of_anchors_that_a_stranger_has_made_is_refused() {
