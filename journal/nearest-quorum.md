@@ -3,7 +3,7 @@
 **The problem.** [Among 1,200 real validators](where-the-time-goes.md), distribution took 187 ms against a limit of 108, and voting 157 against 87.
 At 200 ms a slot's fixed datagrams double. Each validator sent three rounds to 48 collectors, and was sent about 65 copies of four sums.
 
-**The result.** A block is final 9 ms sooner, and by arithmetic a slot takes about 38 fewer datagrams. That is a small part of either gap. Fewer collectors of attestations, narrow closing slices and near relays all lost.
+**The result.** The median block is notarized about 6 ms sooner, which the wait does not show above the noise. By arithmetic a slot takes about 38 fewer datagrams. That is a small part of either gap. Fewer collectors of attestations failed a test, and narrow closing slices and near relays showed no gain.
 
 ## How it was measured
 
@@ -18,6 +18,10 @@ Its queue of 2,000 lasts longer, so it drops less. Each row is one run on seed 1
 | and fewer collectors and copies | and `X_W=3 X_F=2 X_WC=4 X_C=6` | 130 | 138 | 199 | 252 | 419 / 596 | 0.125 |
 | those, and narrow closing slices | and `X_NARROW=512` | 132 | 141 | 208 | 258 | 427 / 625 | 0.125 |
 | all that, and near relays for them | and `X_NEAR=220` | 112 | 134 | 199 | 257 | 425 / 591 | 0.123 |
+| **what was kept** | `X_Q=60 X_F=2 X_WC=6 X_C=6` | 138 | 143 | 206 | 259 | 426 / 613 | 0.137 |
+
+**One run's mean is good only to about 7 ms,** for it has nine blocks, and one unlucky draw of relays costs a block 35. The last row had such a block. The median block was notarized after 195, 187 and 188 ms in the first three rows, and after 189 in the last.
+That row also counts its datagrams against a twentieth fewer transfers, as its pieces show. For equal pieces it has 0.130.
 
 ## What was built
 
@@ -26,13 +30,12 @@ So those two now hold it 6 to 13 ms sooner, and Tokyo 13 ms later, with 40 ms st
 
 **Half of the collectors take the final votes.** There are 48 so that a region of 7% has one of its own. But its merchants are answered on the one-round certificate, which all 48 still make.
 A validator gets about six near copies of a certificate or a sum, where it got ten. Nothing changes on the wire, and collectors of 0.3.0 that hear less pass on the others' certificates.
-This is the third row without `X_W`, and with `X_WC=6`. It was not run among 600.
 
 ## What failed
 
 - **A third of the collectors for the attestations,** which is the rest of the third row's saving. With it a collector checked the attestations that complete a quorum together with the earlier ones, to save a pairing.
-  With both, `badly_signed_words_cost_no_honest_leader_its_window_on_two_workers` failed, so both were taken out. We had not thought of the search for bad signatures, which ends with the luckiest collector.
-- **Narrow closing slices.** In a block's last 70 ms a slice left at 512 transfers. We expected an even flow to shorten the machines' queues, and the last check with it. But a block is held only when the slowest of seven small slices is, and each small draw of relays is more often a far one.
+  With both, `badly_signed_words_cost_no_honest_leader_its_window_on_two_workers` failed, so both were taken out. It skipped a leader on two seeds of 24, and on none without them. We did not try them apart. We think that the search for bad signatures ends with the luckiest collector.
+- **Narrow closing slices.** In a block's last 70 ms a slice left at 512 transfers. We expected an even flow to shorten the machines' queues, and the last check with it. It did not, probably because a block is held only when the slowest of seven small slices is, and each small draw of relays is more often a far one.
 - **Near relays** for those slices bring the block 20 ms sooner, and the vote only 7, for it then waits for the attestations. The leader's region overflows its queues, where the votes lose the rest.
 
 ## Not built
