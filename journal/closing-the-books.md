@@ -16,6 +16,10 @@ The sum and the look-ups need no order. A reader passes over pages that are not 
 
 One download serves the command, Python and `follow --from-snapshot`: the follower's moved into the client, and hands each bundle on as it comes. The wait for a current snapshot is that of a proven balance. A follower makes no snapshot, which would cost it the hashing, and passes on its sources' after checking them.
 
+## What it takes
+
+From three real validators under load, on loopback and a crowded machine, 20 million accounts were saved in 18 s as 914 MB. The check took 2.9 s of processor in the program, built without LTO, and 12 s in TypeScript. Each ran once, and gave the genesis's supply.
+
 ## Retired keys
 
 A receipt stops counting when any key of its committee has left, for a few leaked keys can complete honest votes for a block that was skipped. It is then renewed by hashes. A snapshot's root is in no block, so nothing can renew it. But no honest validator attests to a false one, so it counts until its committee is

@@ -183,7 +183,7 @@ impl Joiner {
                 _ => {
                     cx.now
                         + cx.timing.slot
-                            * kept_blocks(cx, manifest).unwrap_or(cx.chain.snapshot_blocks()) as u32
+                            * (loan_blocks(cx, manifest).unwrap_or(0) + cx.chain.snapshot_blocks()) as u32
                 }
             };
             if !is_fetching {

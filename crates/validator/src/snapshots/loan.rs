@@ -9,15 +9,22 @@ use crate::Time;
 use crate::context::Context;
 use crate::policy::snapshots::STALLS_FOR_A_LOAN;
 
+/// A fetch may take so many times as long as it should. A busy minute must not cost a joiner all that it has.
+const SLOWEST_FETCH: Height = 4;
+
+/// A loan ends once the ledger has spent this much memory on keeping it as it was. At 48,000 transfers a second that takes about
+/// as long as 200 million accounts take to fetch.
+const MAX_UPKEEP_BYTES: usize = 3 << 29;
+
 /// How many blocks pass while a snapshot is fetched, if that is more than it spends on the shelf.
 pub(super) fn loan_blocks(cx: &Context, manifest: &Manifest) -> Option<Height> {
     let rules = cx.chain.rules_at(manifest.header.height);
     Some(rules.slots_in(manifest.time_to_fetch())).filter(|&blocks| blocks > 2 * rules.snapshot_blocks())
 }
 
-/// For how many blocks after its own such a snapshot is kept at most. One who fetches it may have begun an interval late.
+/// For how many blocks after its own such a snapshot is kept at most.
 pub(super) fn kept_blocks(cx: &Context, manifest: &Manifest) -> Option<Height> {
-    Some(loan_blocks(cx, manifest)? + cx.chain.rules_at(manifest.header.height).snapshot_blocks())
+    Some(loan_blocks(cx, manifest)? * SLOWEST_FETCH)
 }
 
 #[derive(Default)]
@@ -43,6 +50,7 @@ impl Loan {
         self.wanted_at.retain(|it| cx.now < it.1 + cx.timing.stall * STALLS_FOR_A_LOAN);
         let is_due = |image: &Arc<Image>| {
             self.wanted_at.iter().any(|it| it.0 == image.height())
+                && image.upkeep_bytes() <= MAX_UPKEEP_BYTES
                 && kept_blocks(cx, &image.manifest()).is_some_and(|blocks| tip < image.height() + blocks)
         };
         let mut images = Vec::from_iter(self.image.take().into_iter().chain(leaving));
@@ -92,7 +100,7 @@ mod tests {
 
     #[test]
     fn a_snapshot_is_lent_only_if_it_is_large_and_asked_for_and_only_for_its_time() {
-        assert_eq!(lent(MANY, &[(9, &[1], 1), (14, &[1], 1), (15, &[1], 1)]), [Some(1), Some(1), None]);
+        assert_eq!(lent(MANY, &[(9, &[1], 1), (40, &[1], 1), (41, &[1], 1)]), [Some(1), Some(1), None]);
         assert_eq!(lent(MANY, &[(9, &[1], 1), (10, &[], 30)]), [Some(1), None]);
         assert_eq!(lent(MANY, &[(9, &[], 1), (10, &[2], 1)]), [None, Some(2)]);
         assert_eq!(lent(MANY / 2, &[(9, &[1], 1)]), [None]);
