@@ -53,10 +53,11 @@ In this `third-crowded`, seven weak windows come in a row, and only three can be
 | `third-crowded` | 997; **3,295**; not run | 990; 965; **5,220** |
 
 In that last run the weak third asked for blocks of 7,500 before any was late with one, and was on time with those. That is why leaders now treat the starved as late.
+With that, and with other work on flow control that came meanwhile, `stolen` on 7201 took 568 / 1,634; `third-crowded` on 7204 took 808 / 1,645.
 
 ## On real processes
 
-These ran once each on a crowded machine, so they are provisional. All was carried, and no generator ran late. The first three came before leaders treated the starved as late, and all before [bug 721](bugs/bug-721-a-sound-leader-gave-way-after-a-skip.md) was mended.
+These ran once each on a crowded machine, so they are provisional. All was carried, and no generator ran late. The first three came before leaders treated the starved as late, and the first five before [bug 721](bugs/bug-721-a-sound-leader-gave-way-after-a-skip.md) was mended.
 
 | scenario, seed and seconds | p50 / p99 | windows: resigned; given up; skipped otherwise; in all |
 |---|---|---|
@@ -65,6 +66,10 @@ These ran once each on a crowded machine, so they are provisional. All was carri
 | `uneven-third-crowded`, 7205, 20 | 787 / **1,778** | 6; 1; 0; 19 |
 | the same, 7206, 30 | 740 / 1,058 | 12; 0; 0; 31 |
 | `uneven-third-dead`, 7207, 30 | 749 / **1,440** | 0; 1; 18; 37 |
+| the same, 7208, 30 | 784 / **1,868** | 0; 0; 14; 32 |
+| `uneven-crowded`, 7209, 30 | 605 / 884 | 4; 0; 0; 23 |
+
+**`uneven-third-dead` misses 1,400.** Nothing here shortens [a leader's death in its turn](a-fifth-dies.md#the-floor).
 
 ## What failed
 
