@@ -160,3 +160,11 @@ The last were again last for their slower machines.
 3. **The first snapshot of ten million accounts** still takes 0.09 cores over the run. From its start the mean validator took 0.6 cores, and before it 0.43. A profile shows it reading rows and sorting addresses.
 4. **Short slots do not pay here.** They have as much distribution and voting, a fifth more datagrams, and twice as many changes of leader. Their calmest seconds had about 540 / 800.
 5. **A return is slow.** A fifth's death cost three seconds with a p99 of 2.6 s, and the last took 40 s to vote. That build had the smaller share for catching up, which [has since been raised](bugs/bug-702-too-small-a-share-to-gain.md).
+
+## Among 150, after resigning and one ramp
+
+These questions were written beforehand. One machine has no stolen time of its own making, and cannot carry this load among 150. The budget allowed 35 machines, and not 245.
+
+1. Does a starved host show itself before the load comes, and do resigning and the new flow control end the runs with a p99 of seconds? Three seeds run in turn with 0.3.0.
+2. Do slots of 200 ms pay now, and are 84,000 a second carried?
+3. What do 16 validators, one to a machine, take at 200 and 400 ms? What can 30 carry?
