@@ -38,13 +38,18 @@ fn peers_keep_a_large_snapshot_until_it_has_been_fetched() {
     // It would have every balance proven, in every snapshot. A joiner with a wrong one stops at the next.
     blind_oracle(&mut world);
     assert_eq!(world.run_until(RETURNS_AT - SECOND), Ok(()));
-    let oldest_page = Arc::new(parking_lot::Mutex::new(0));
+    let (oldest_page, shelf_life) =
+        (Arc::new(parking_lot::Mutex::new(0)), 3 * cluster.chain.snapshot_blocks());
     for host in 1..6 {
         let oldest_page = oldest_page.clone();
         let note_age = move |_: Time, validator: &tidewater_validator::Validator, message| {
             if let Message::Snapshot(Fragment(it)) = &message {
-                let mut oldest = oldest_page.lock();
-                *oldest = (validator.ledger().tip().height - it.height).max(*oldest);
+                let (mut oldest, age) = (oldest_page.lock(), validator.ledger().tip().height - it.height);
+                // One page is lost for as long as any shelf has it, so no fetch is quick enough to need no loan.
+                if (it.tier, it.index) == (0, 0) && age <= shelf_life {
+                    return None;
+                }
+                *oldest = age.max(*oldest);
             }
             Some(message)
         };
@@ -53,7 +58,7 @@ fn peers_keep_a_large_snapshot_until_it_has_been_fetched() {
     let away_at = status(&world, 1).tip.height;
     assert_eq!(world.run_until(2 * RETURNS_AT), Ok(()));
     let (joiner, theirs) = (world.hosts[JOINER].validator().unwrap(), status(&world, 1).tip.height);
-    assert!(*oldest_page.lock() > 3 * cluster.chain.snapshot_blocks(), "it came from the shelf");
+    assert!(*oldest_page.lock() > shelf_life, "it came from the shelf");
     assert!(world.hosts[JOINER].disk.base() > away_at, "it has fetched the blocks");
     assert!(joiner.snapshots().first().is_some_and(|it| it.image.height() + 16 > theirs));
 }
