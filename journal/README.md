@@ -262,6 +262,7 @@ A page called *attacked* tells of an attempt to break a design, and is listed af
 - [The guardian](guardian.md): freezing a stolen key in one block, where the flag lives, and thaws that cannot come late
 - [A returning client, and a quick one in TypeScript](returning-clients.md): each change is checked once; 3,000 payments a second
 - [Payment requests and tags](payment-requests.md): a fixed last height pays once, with nothing stored
+- [Requests, tags and returning clients, attacked](requests-attacked.md): rival scans while nodes fail, and the rewritten rules of membership
 - [A proof of freshness](proof-of-freshness.md): signed barriers, or a transfer to oneself, before `pay` says `unpaid`
 - [Equal payments and freshness, attacked](payments-attacked.md): four finds, and what held
 - [The Python client](python.md): a binding, in a crate that is empty by default
@@ -733,6 +734,10 @@ The first 47 are numbered by their harm, worst first. Those that are still open 
 - [680. Before a longer slot, a till's transfer lived for three blocks](bugs/bug-680-a-tills-three-blocks.md)
 - [681. A client keeps the waits that it began with](bugs/bug-681-a-clients-first-waits.md)
 - [711. After an overload, blocks went straight back to a size that the line does not carry](bugs/bug-711-the-first-measure-was-too-high.md)
+- [820. `pay` left out a column of tags](bugs/bug-820-a-column-of-tags.md)
+- [821. A QR code could take the place of a key](bugs/bug-821-a-picture-over-a-key.md)
+- [822. A digest carried trust to a reader without the trusted hash](bugs/bug-822-a-digest-carried-trust.md)
+- [823. A scan that heard no node said that it was safe to pay again](bugs/bug-823-a-scan-that-heard-no-node.md)
 - [801. A wholly new committee could never change again](bugs/bug-801-peaks-only-at-the-boundary.md)
 - [800. `enact` refused just after the last upgrade](bugs/bug-800-enact-saw-a-former-link.md)
 - [720. A leader that had been stopped dealt all its slices again at once](bugs/bug-720-a-stopped-leader-dealt-all-again.md)

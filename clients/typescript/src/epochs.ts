@@ -17,6 +17,9 @@ import { certifiedBy, checkProof, claimedFinal, verifyCertificate, type Claimed 
 
 const MAGIC = utf8ToBytes("tidewater/epochs");
 
+/** The epochs that only a trusted hash has let through. */
+const takenOnTrust = new WeakSet<Epoch>();
+
 export const hashOf = (chain: Chain, change: EpochChange): Hash =>
   hash(chain.message("change", EpochChange.bytes(change)));
 
@@ -74,8 +77,11 @@ export const extendChain = (chain: Chain, json: unknown): boolean =>
   checkChain(chain).addEpoch(epochFrom(chain, EpochChangeProof.read(json), false));
 
 /** The same for a change that is known to lead to a trusted hash, which is the only proof of a succession. */
-export const extendVouched = (chain: Chain, proof: EpochChangeProof): boolean =>
-  chain.addEpoch(epochFrom(chain, proof, "succession" in proof.block));
+export function extendVouched(chain: Chain, proof: EpochChangeProof): boolean {
+  const epoch = epochFrom(chain, proof, "succession" in proof.block);
+  if ("succession" in proof.block) takenOnTrust.add(epoch);
+  return chain.addEpoch(epoch);
+}
 
 function parse(chain: Chain, file: Uint8Array): EpochChangeProof[] {
   ensure(isBytes(file), "Malformed", "an epochs file is a Uint8Array");
@@ -109,12 +115,16 @@ export function readEpochs(chain: Chain, file: Uint8Array, trusted?: string, che
   for (const proof of proofs) digests.push(hash(join([Hash.bytes(digests.at(-1)!), EpochChangeProof.bytes(proof)])));
   const spared = Math.max(vouched, checked === undefined ? 0 : digests.indexOf(Hash.read(checked)));
   const trial = chain.atGenesis();
+  let passed = proofs.length;
   for (const [place, proof] of proofs.entries()) {
-    const number = place + 1;
-    const isKnown = () => JSON.stringify(chain.epochs[number]?.proof) === JSON.stringify(proof);
+    const [number, known] = [place + 1, chain.epochs[place + 1]];
+    const isKnown = number > spared && JSON.stringify(known?.proof) === JSON.stringify(proof);
+    // The digest names only this call's trusted hash, so it ends before what another has let through.
+    if (isKnown && takenOnTrust.has(known!)) passed = Math.min(passed, place);
     try {
       ensure(proof.change.epoch === number, "Gap", `found the change to epoch ${proof.change.epoch}`);
-      trial.addEpoch(epochFrom(trial, proof, number <= spared || isKnown()));
+      trial.addEpoch(epochFrom(trial, proof, number <= spared || isKnown));
+      if (number <= vouched) takenOnTrust.add(trial.epochs[number]!);
     } catch (error) {
       if (error instanceof Invalid) error.message += `, in change ${number} of the epochs file`;
       throw error;
@@ -123,7 +133,7 @@ export function readEpochs(chain: Chain, file: Uint8Array, trusted?: string, che
   // A rival comes before anything that is new.
   for (const epoch of trial.epochs) chain.addEpoch(epoch);
   Present.of(chain).onBegun(chain.epochs[vouched]!);
-  return digests.at(-1)!;
+  return digests[passed]!;
 }
 
 /** The epochs file of all that `chain` knows. Keep it, and only ever extend it. */

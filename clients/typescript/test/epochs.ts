@@ -134,6 +134,13 @@ export function epochSuite(vectors: any): Suite {
         await fails(() => readEpochs(fresh(), withSwappedSums(at), undefined, checked), "BadSignature");
       const onTrust = readEpochs(fresh(), withSwappedSums(0), epochs[1].hash);
       await fails(() => readEpochs(fresh(), withSwappedSums(0), undefined, onTrust), "BadSignature");
+
+      // A chain does not check again what it knows, but that may have been on trust.
+      const trusting = fresh();
+      readEpochs(trusting, withSwappedSums(0), epochs[1].hash);
+      const known = readEpochs(trusting, withSwappedSums(0));
+      await fails(() => readEpochs(fresh(), withSwappedSums(0), undefined, known), "BadSignature");
+      equal(readEpochs(chain, file), readEpochs(fresh(), file));
     },
     async "a rival file changes nothing, and nor does a shorter one"() {
       const rival = vectors.epoch_changes.find((it: any) => it.error === "Rival").input.proof;

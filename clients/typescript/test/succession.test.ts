@@ -17,6 +17,8 @@ test("a succession passes only with its hash, and then has the bytes that Rust g
   readEpochs(chain, hexToBytes(file), hash);
   assert.deepEqual([chain.epochs[1]!.hash, chain.epochs[1]!.firstHeight], [hash, 3]);
   assert.deepEqual(epochsFile(chain), hexToBytes(file));
+  const digest = readEpochs(chain, hexToBytes(file));
+  assert.throws(() => readEpochs(new Chain(genesis), hexToBytes(file), undefined, digest), /Succession/);
 });
 
 test("a client takes a node's succession only on the way to its trusted hash", async (context) => {

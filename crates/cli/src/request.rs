@@ -2,9 +2,9 @@
 
 use std::io::{self, IsTerminal};
 use std::num::NonZeroU64;
-use std::path::PathBuf;
+use std::path::{Path, PathBuf};
 
-use anyhow::{Context, Result};
+use anyhow::{Context, Result, ensure};
 use qrcode::QrCode;
 use qrcode::render::{svg, unicode};
 use serde_json::json;
@@ -38,7 +38,7 @@ pub(crate) struct Request {
     /// This sale's own label: text of up to 16 bytes, a UUID, or 32 hex digits [default: random]
     #[arg(long, value_name = "TEXT", value_parser = parse_reference)]
     reference: Option<Reference>,
-    /// Save the QR code as a picture too, in place of any that is there
+    /// Save the QR code as a picture too, in place of an earlier picture
     #[arg(long, value_name = "FILE")]
     svg: Option<PathBuf>,
     #[command(flatten)]
@@ -55,8 +55,7 @@ impl Request {
         let (uri, expires) = (request.to_string(), request.expires);
         let code = QrCode::new(&uri).expect("a request is short");
         if let Some(path) = &self.svg {
-            files::replace(path, code.render::<svg::Color>().build().as_bytes())
-                .with_context(|| format!("cannot write {}", path.display()))?;
+            save_picture(path, &code)?;
         }
         if !out.json && io::stderr().is_terminal() {
             let (sum, life) = (shown(amount.get(), chain.currency()), chain.time_between(height, expires));
@@ -66,6 +65,18 @@ impl Request {
             "amount": amount.to_string(), "reference_hex": reference, "expires": expires });
         out.show(&uri, &data)
     }
+}
+
+/// A slip of the shell's completion must not cost a key or a receipt.
+fn save_picture(path: &Path, code: &QrCode) -> Result<()> {
+    let earlier = if path.is_file() { files::read_bytes(path)? } else { Vec::new() };
+    ensure!(
+        earlier.is_empty() || earlier.trim_ascii_end().ends_with(b"</svg>"),
+        "{} exists and is no picture; name another file with --svg",
+        path.display()
+    );
+    files::replace(path, code.render::<svg::Color>().build().as_bytes())
+        .with_context(|| format!("cannot write {}", path.display()))
 }
 
 fn drawn(code: &QrCode) -> String {

@@ -16,6 +16,7 @@ mod history;
 mod intents;
 mod later_protocols;
 mod money;
+mod random_changes;
 mod receipts;
 mod registers;
 mod requests;

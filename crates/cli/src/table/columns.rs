@@ -59,6 +59,8 @@ pub(super) struct Columns {
     /// A payout's results have this, and their unpaid rows may be paid anew.
     outcomes: Vec<usize>,
     currencies: Vec<usize>,
+    /// Exchanges on other chains give a tag beside the address.
+    tags: Vec<usize>,
     /// What is written above the rows, and may name a currency.
     titles: String,
     /// No column from here on has a name.
@@ -104,9 +106,10 @@ impl Columns {
     }
 
     fn under(header: Header, address: usize, amount: usize, kind: Kind) -> Result<Self> {
-        let (mut reference, mut outcomes) = (None, Vec::new());
+        let (mut reference, mut outcomes, mut tags) = (None, Vec::new(), Vec::new());
         if kind == Kind::Payments {
             (reference, outcomes) = (header.only(&REFERENCE)?, header.similar(&["outcome"]));
+            tags = header.similar(&["tag"]);
             if let (None, Some(&at)) = (reference, header.similar(&REFERENCE).first()) {
                 bail!(
                     "line {}: the column {} may hold the payments' references; name it `reference` to send them, or else \
@@ -123,6 +126,7 @@ impl Columns {
             reference,
             outcomes,
             currencies,
+            tags,
             named,
             takes_tags: kind == Kind::Payments,
             header: Some(header),
@@ -213,6 +217,15 @@ impl Columns {
             (parse_amount(amount, currency)?, reference.map(read_reference).transpose()?);
         self.check_currency(cells, amount.parse::<u64>().is_ok(), currency)?;
         reference.map(|it| payee.check_reference(it)).transpose()?;
+        let carried = reference.map_or(payee.tag, |it| it.tag());
+        for cell in self.tags.iter().map(|&at| whole(at).trim()) {
+            ensure!(
+                cell.trim_start_matches('\'').parse().ok().is_none_or(|tag| carried == Some(tag)),
+                "{} may be a tag, which this payment would not carry; ask the receiver for the address with that tag, or \
+                 rename the column",
+                quoted(cell)
+            );
+        }
         Ok(Some(Row { line, address: payee.address, tag: payee.tag, amount: units, reference }))
     }
 

@@ -1,5 +1,5 @@
-use tidewater_chain::Address;
 use tidewater_chain::testing::account_key;
+use tidewater_chain::{Address, Tag};
 use tidewater_client::parse_reference;
 
 use super::*;
@@ -189,6 +189,21 @@ fn no_column_of_references_is_dropped_in_silence() {
     let remark = payout("address,amount,memo\n@,5,a").unwrap().1.unwrap();
     assert!(remark.contains("Not read: \"memo\"") && remark.contains("random"), "{remark}");
     assert_eq!(payout("address,amount\n@,5").unwrap().1, None);
+}
+
+#[test]
+fn no_column_of_tags_is_dropped_in_silence() {
+    let tagged = |tag| tidewater_chain::Payee { address: account_key(1).address(), tag: Tag::new(tag) };
+    for heading in ["tag", "Destination Tag", "destinationTag"] {
+        for row in ["@,42", "@, '42", &format!("{},42", tagged(7))] {
+            assert_refused(&format!("address,{heading},amount\n{row},5"), "may be a tag");
+        }
+    }
+    for row in ["@,", "@,0", "@,wages", &format!("{},42", tagged(42))] {
+        assert_pays(&format!("address,tag,amount\n{row},5"), 5, "");
+    }
+    let reference = format!("{:016x}{:016x}", 42, 1);
+    assert_pays(&format!("address,tag,reference,amount\n@,42,{reference},5"), 5, &reference);
 }
 
 #[test]

@@ -170,6 +170,18 @@ fn equal_withdrawals_to_one_tag_are_each_paid_and_watch_and_statements_tell_the_
 }
 
 #[test]
+fn a_picture_takes_the_place_of_an_earlier_one_and_of_no_other_file() {
+    let shop = Shop::new("");
+    let draw = |file| shop.asking(&format!("request --to {} --amount 250 --svg {file}", shop.address));
+    let pictures = [(); 2].map(|()| (shop.folder.ok(&draw("code.svg")), shop.folder.read("code.svg")).1);
+    assert_ne!(pictures[0], pictures[1]);
+
+    let key = shop.folder.read("shop.key");
+    shop.folder.fails(&draw("shop.key"), &["shop.key", "no picture"]);
+    assert_eq!(shop.folder.read("shop.key"), key);
+}
+
+#[test]
 fn a_tag_is_never_dropped_in_silence() {
     let folder = Folder::new();
     let (shop, port) = (folder.account("shop"), free_ports(2));
@@ -184,11 +196,11 @@ fn a_tag_is_never_dropped_in_silence() {
     ] {
         folder.fails(&format!("{command} {order}"), &["takes the place of the reference"]);
     }
+    let pay = format!("pay lines.csv --key alice.key --journal journal --dry-run {api}");
     folder.write("lines.csv", format!("{tagged},500,INV-7\n"));
-    folder.fails(
-        &format!("pay lines.csv --key alice.key --journal journal --dry-run {api}"),
-        &["line 1", "has a tag"],
-    );
+    folder.fails(&pay, &["line 1", "has a tag"]);
+    folder.write("lines.csv", format!("address,tag,amount\n{shop},7,500\n"));
+    folder.fails(&pay, &["line 2", "may be a tag"]);
     folder.fails(&format!("balance {tagged} {api}"), &["has a tag"]);
     folder.write("balances.csv", format!("{tagged},500\n"));
     folder.validator_key("v.key");
