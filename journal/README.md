@@ -260,6 +260,7 @@ A page called *attacked* tells of an attempt to break a design, and is listed af
 - [A payout's identity](payout-identity.md): why `pay` takes an id, how it marks its signatures, and what that costs
 - [Equal payments](equal-payments.md): a mark in every signature, and a nonce for an outside signer
 - [The guardian](guardian.md): freezing a stolen key in one block, where the flag lives, and thaws that cannot come late
+- [The guardian and nonces, attacked](guardian-attacked.md): an upgrade, floods, a succession, and three faults of the program
 - [A returning client, and a quick one in TypeScript](returning-clients.md): each change is checked once; 3,000 payments a second
 - [Payment requests and tags](payment-requests.md): a fixed last height pays once, with nothing stored
 - [Requests, tags and returning clients, attacked](requests-attacked.md): rival scans while nodes fail, and the rewritten rules of membership
@@ -746,6 +747,9 @@ The first 47 are numbered by their harm, worst first. Those that are still open 
 - [701. One peer's flood passed for a slow machine](bugs/bug-701-a-flood-passes-for-a-backlog.md)
 - [702. Those who came back could not gain on the chain](bugs/bug-702-too-small-a-share-to-gain.md)
 - [703. Validators that said they trailed switched off the checks of time](bugs/bug-703-trailing-excused-everybody.md)
+- [810. A payout took a nonce for a height, and stopped searching](bugs/bug-810-a-nonce-passed-for-a-height.md)
+- [811. `genesis` refused an export with a frozen account](bugs/bug-811-an-export-that-genesis-refused.md)
+- [812. A dry run said that a frozen account would pay](bugs/bug-812-a-dry-run-of-a-frozen-payer.md)
 - [730. One burst of loss kept blocks small for twenty seconds](bugs/bug-730-an-accident-kept-blocks-small.md)
 - [740. A leader with a backlog did nothing else until its block was full](bugs/bug-740-a-backlog-holds-up-the-leader.md)
 - [750. A full block at the last moment took over two seconds](bugs/bug-750-full-block-at-the-last-moment.md)

@@ -68,8 +68,10 @@ impl Export {
             let mut file = BufWriter::new(file);
             for account in state.each(0..state.numbers()).filter(|it| it.balance > 0) {
                 // A new chain begins with nobody frozen, so it must not be given a thief's money unasked.
-                let comment = if ledger.is_frozen(&account.address) { "# frozen: " } else { "" };
-                writeln!(file, "{comment}{},{}", account.address, account.balance)?;
+                // `genesis` refuses a comment that has words before a row.
+                let (before, after) =
+                    if ledger.is_frozen(&account.address) { ("# ", " # frozen") } else { ("", "") };
+                writeln!(file, "{before}{},{}{after}", account.address, account.balance)?;
             }
             file.flush()
         })?;

@@ -90,6 +90,11 @@ pub(super) async fn schedule(
     let ([present, coming], due) = (rules(client, sender), || places.iter().map(|&place| &rows[place]));
     let (least, cost) = (present.least_balance, total(due()) + fees(client, sender, places.len()));
     let [fee, next_fee] = [&present, &coming].map(|money| money.fee_from(&sender.address));
+    ensure!(
+        !sender.frozen || places.is_empty(),
+        "{} is frozen, and only the guardian can thaw it",
+        sender.address
+    );
     let is_issuer = present.is_issuer(&sender.address);
     if !is_issuer && !places.is_empty() {
         // It is not known how many rows will pay which fee, so no sum is sure to leave just nothing.

@@ -13,7 +13,7 @@ use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result, bail, ensure};
 use borsh::{BorshDeserialize, BorshSerialize};
-use tidewater_chain::{Chain, Hash, Height, Receipt};
+use tidewater_chain::{Chain, Hash, Height, Payment, Receipt, Reference};
 use tidewater_lock::Locked;
 
 use super::plan::{FORMAT, FORMAT_WITHOUT_ID, Order, Plan, encode};
@@ -33,7 +33,8 @@ pub(super) enum State {
     Expired(Height),
     /// Its receipt is on that line, from 1, of the receipts of that step.
     Paid {
-        expires: Height,
+        /// As it was signed, so that of a payment which was made in another way may hold a nonce.
+        expires: u64,
         height: Height,
         step: u32,
         line: u32,
@@ -215,7 +216,12 @@ impl Journal {
     pub(super) fn searched(&self, chain: &Chain) -> Height {
         let expiry = |state: &State| match *state {
             State::Unsigned => 0,
-            State::Signed(expires) | State::Expired(expires) | State::Paid { expires, .. } => expires,
+            State::Signed(expires) | State::Expired(expires) => expires,
+            State::Paid { expires, .. } => {
+                let sender = self.plan.order.sender;
+                Payment { sender, receiver: sender, amount: 0, reference: Reference([0; 16]), expires }
+                    .last_height()
+            }
         };
         let latest = self.states.iter().map(expiry).max().unwrap_or_default();
         let recorded = self.disowned.max(self.searched);

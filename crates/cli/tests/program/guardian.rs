@@ -26,6 +26,10 @@ fn a_frozen_issuer_mints_nothing_and_a_thaw_that_was_held_up_is_refused() {
     folder.ok(&order("freeze", &thief));
     folder.unfinished(&pay("alice", &thief), &["receiver_frozen"]);
     assert!(folder.ok(&format!("balance {thief} {api}")).ends_with(", frozen"));
+    folder.write("out.csv", format!("{till},5\n"));
+    let dry_run = folder.run(&format!("pay out.csv --key thief.key --dry-run {api}"));
+    let words = String::from_utf8_lossy(&dry_run.stderr);
+    assert!(!dry_run.status.success() && words.contains(&format!("{thief} is frozen")), "{words}");
     assert!(folder.ok(&format!("status {api}")).contains(&guard));
 
     let unsigned = folder.ok(&format!("thaw {thief} --unsigned --from {guard} --message thaw.bin {api}"));
@@ -53,11 +57,13 @@ fn a_proposal_names_a_guardian_whose_freeze_outlasts_a_restart() {
     let (shop, guard) = (folder.ok("address shop.key"), folder.account("guard"));
     let freeze = format!("freeze {shop} --key guard.key --json {api}");
     folder.fails(&freeze, &["has no guardian"]);
+    let pay = format!("transfer --key shop.key --to {guard} --amount 7000 {api}");
+    // So short a transfer may expire.
+    eventually("the guardian has money", || folder.run(&pay).status.success());
     folder.write("p.json", folder.ok(&format!("propose --guardian {guard} {api}")));
     folder.ok(&format!("approve p.json --key v0/validator.key --out 0.approval --yes {api}"));
     let boundary = folder.json(&format!("enact p.json 0.approval {api}"))["boundary_height"].as_u64();
     eventually("the guardian is in office", || chain.height(0) > boundary);
-    // So short a transfer may expire.
     eventually("it is frozen", || folder.run(&freeze).status.success());
     chain.kill(0..1);
     chain.start(0..1);
@@ -66,5 +72,12 @@ fn a_proposal_names_a_guardian_whose_freeze_outlasts_a_restart() {
 
     chain.kill(0..1);
     assert_eq!(chain.folder.json(&Chain::on(0, "export out.csv"))["frozen"], 1);
-    assert!(chain.folder.read("out.csv").contains(&format!("# frozen: {shop},")));
+    let (folder, file) = (&chain.folder, chain.folder.read("out.csv"));
+    assert!(
+        file.lines().any(|it| it.starts_with('#') && it.contains(&shop) && it.contains("frozen")),
+        "{file}"
+    );
+    folder.ok("genesis --name anew --balances out.csv --out anew 0.json=1");
+    let genesis: serde_json::Value = serde_json::from_str(&folder.read("anew/genesis.json")).unwrap();
+    assert_eq!(genesis["accounts"]["count"], 1);
 }

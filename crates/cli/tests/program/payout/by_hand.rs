@@ -1,6 +1,7 @@
 //! A line that was paid in another way is counted under `--restored yes`, and no option is ignored.
 
 use tidewater_chain::testing::account_key;
+use tidewater_chain::{AccountKey, Payment, Reference};
 
 use super::{AMOUNT, Rent, problem, proxy};
 
@@ -23,6 +24,34 @@ fn a_payout_with_an_id_counts_a_line_that_was_paid_by_hand() {
         rent.pay(&format!("{journal} --restored yes"), 0, "did not sign");
         assert_eq!(rent.paid(), 1);
     }
+}
+
+#[test]
+fn a_counted_payment_with_a_nonce_spares_no_later_search() {
+    let rent = Rent::new();
+    let (folder, receiver) = (&rent.chain.folder, account_key(101).address());
+    folder.write("rent.csv", format!("{receiver},{AMOUNT},rent\n{receiver},{AMOUNT},water\n"));
+    rent.command("j", &rent.api);
+    let shop = AccountKey::from_seed(&tidewater_node::read_seed(&folder.path("shop.key")).unwrap());
+    let pay = |key: &AccountKey, receiver, amount| {
+        let (reference, expires) = (Reference(*b"rent\0\0\0\0\0\0\0\0\0\0\0\0"), rent.height() + rent.window);
+        let payment = Payment { sender: key.address(), receiver, amount, reference, expires };
+        let transfer = key.sign(&folder.chain_id(), payment.with_nonce(7).unwrap());
+        assert!(rent.deliver(&format!("{}\n", serde_json::json!(transfer))));
+        transfer.id(&folder.chain_id())
+    };
+    let id = pay(&shop, receiver, AMOUNT);
+    rent.leave(0);
+    rent.pay("j --restored yes", 3, "holds 0");
+    assert!(folder.read("j/results.csv").contains(&format!("paid,,{id}")));
+
+    pay(&account_key(102), shop.address(), 100 * AMOUNT);
+    rent.pay("copy --restored yes", 0, "did not sign");
+    rent.outlast_transfers();
+    let counts = folder.json(&rent.command("j --restored no --dry-run", &rent.api));
+    assert_eq!([&counts["paid"], &counts["would_pay"]], [2, 0]);
+    rent.pay("j --restored no", 0, "");
+    assert_eq!(rent.paid(), 2);
 }
 
 #[test]
