@@ -9,7 +9,7 @@ fn a_frozen_issuer_mints_nothing_and_a_thaw_that_was_held_up_is_refused() {
     let [bank, guard, thief, till] = ["bank", "guard", "thief", "till"].map(|name| folder.account(name));
     let rules = format!("--fee 3 --max-fee 3 --fee-account {till} --issuer {bank} --max-supply 3000000000");
     folder.fails(
-        &format!("devnet --dir . --api-port {port} {rules} --guardian {bank}"),
+        &format!("devnet --validators 1 --dir . --api-port {port} {rules} --guardian {bank}"),
         &["cannot be the issuer"],
     );
     let (_devnet, _) = folder.devnet_with(1, port, &format!("{rules} --guardian {guard}"));
@@ -27,7 +27,7 @@ fn a_frozen_issuer_mints_nothing_and_a_thaw_that_was_held_up_is_refused() {
     folder.unfinished(&pay("alice", &thief), &["receiver_frozen"]);
     assert!(folder.ok(&format!("balance {thief} {api}")).ends_with(", frozen"));
     folder.write("out.csv", format!("{till},5\n"));
-    let dry_run = folder.run(&format!("pay out.csv --key thief.key --dry-run {api}"));
+    let dry_run = folder.run(&format!("pay out.csv --key thief.key --journal j --dry-run {api}"));
     let words = String::from_utf8_lossy(&dry_run.stderr);
     assert!(!dry_run.status.success() && words.contains(&format!("{thief} is frozen")), "{words}");
     assert!(folder.ok(&format!("status {api}")).contains(&guard));
