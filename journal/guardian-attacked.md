@@ -10,11 +10,15 @@ A model that wrote neither attacked [the guardian](guardian.md) and [nonces](equ
 | Fifty old transfers with nonces, sent again and looked up where validators keep 48 blocks | The 25 that were paid had their receipts. Of the others 22 were `expired` and 3 `unavailable`. The program settled all 17 that it was given |
 | 8,000 senders flooded blocks of 250 at two validators and a follower, whose 65,536 places were full. Then one validator was killed | Other transfers were told `busy`. Each of 42 freezes was final 2 or 3 blocks above the height at which it was signed, where it takes 1 with no load |
 | The promise check's `freezes` with a fresh seed, and its orders beside liars, old disks and a long pause | No promise broke |
+| The same orders while 19% equivocated, with a partition, bad links and a restart of all | No promise of safety broke. B5, B6, B8 and D16 did, in a run whose times the lab called void. They stay undecided |
+| A guardian froze accounts up to the cap. Then a validator was restarted, and an empty disk and a follower joined from a snapshot | One more was refused, and the issuer was not. All six nodes gave the same answers for three accounts |
 | TypeScript clients with one outside signer and equal orders, while the receiver was frozen and thawed and nodes were killed | 79 receipts, and 79 payments. Two clients paid one request once |
 | Snapshots with 70 frozen accounts, in TypeScript and the program; then a succession | Proofs and sums were right, and the freeze outlasted the succession |
 | `pay` with a frozen receiver | The other lines were paid, and that one once after the thaw |
 
-A liar's junk of amount 0 was only reasoned about. It passes the leader's queue once it is checked, but is checked in its forwarder's turns, and tries are renewed on each tick. The Python client and 100,000 frozen accounts were not tried.
+A liar's junk of amount 0 was only reasoned about. It passes the leader's queue once it is checked, but is checked in its forwarder's turns, and tries are renewed on each tick. The Python client was not tried.
+
+One test could fail by chance: it had a devnet of four refuse its genesis, with ports for one.
 
 ## What stays as it is
 
