@@ -244,6 +244,7 @@ A page called *attacked* tells of an attempt to break a design, and is listed af
 - [One anchor, in one place](one-anchor.md): `/run/tidewater`, no signature without its lock, and how local chains do without root
 - [An anchor on the data's own disk](an-anchor-on-the-disk.md): a serial number in the seal, and who would resume after a power cut
 - [A succession by hand](succession.md): going on after over 40% is lost
+- [A succession, attacked](succession-attacked.md): kills under load, and the anchor on one disk
 - [The one anchor, attacked](one-anchor-attacked.md): the forks that a second model found, the note that came back, and what stays open
 - [The anchor's tally](the-anchors-tally.md): one invariant for restores, kills and power cuts, and what it costs on a device
 - [Answers after everyone has lost power](receipts-and-power-cuts.md): why no answer trails a receipt
@@ -739,6 +740,9 @@ The first 47 are numbered by their harm, worst first. Those that are still open 
 - [821. A QR code could take the place of a key](bugs/bug-821-a-picture-over-a-key.md)
 - [822. A digest carried trust to a reader without the trusted hash](bugs/bug-822-a-digest-carried-trust.md)
 - [823. A scan that heard no node said that it was safe to pay again](bugs/bug-823-a-scan-that-heard-no-node.md)
+- [842. After a succession, a follower's status said to replace every source](bugs/bug-842-replace-every-source.md)
+- [841. Nothing could check the proof that `export` wrote](bugs/bug-841-an-exports-proof.md)
+- [840. After a succession, `restore` refused cold storage and new blocks](bugs/bug-840-no-restore-after-a-succession.md)
 - [801. A wholly new committee could never change again](bugs/bug-801-peaks-only-at-the-boundary.md)
 - [800. `enact` refused just after the last upgrade](bugs/bug-800-enact-saw-a-former-link.md)
 - [720. A leader that had been stopped dealt all its slices again at once](bugs/bug-720-a-stopped-leader-dealt-all-again.md)

@@ -4,8 +4,9 @@ use std::io::{BufWriter, Write};
 use std::path::PathBuf;
 use std::sync::Arc;
 
-use anyhow::{Result, ensure};
+use anyhow::{Context, Result, ensure};
 use serde_json::json;
+use tidewater_api::FinalBlock;
 use tidewater_node::{Config, Stopped};
 use tidewater_store::Opened;
 
@@ -33,7 +34,7 @@ pub(crate) struct Export {
     /// With --data-dir, the opening balances [default: accounts.bin, beside the genesis]
     #[arg(long, value_name = "FILE", requires = "data_dir")]
     accounts: Option<PathBuf>,
-    /// Also write the proof that the block is final
+    /// Also write the proof that the block is final, for `tidewater verify --kind block`
     #[arg(long, value_name = "FILE")]
     proof: Option<PathBuf>,
 }
@@ -55,13 +56,10 @@ impl Export {
         };
         let (state, tip) = (ledger.snapshot(), *ledger.tip());
         if let Some(file) = &self.proof {
-            let proof = archive.proof(tip.height)?;
-            ensure!(
-                proof.is_some(),
-                "the folder has no proof of its block at height {}; leave out --proof",
-                tip.height
-            );
-            files::create_json(file, &proof)?;
+            let proof = archive.proof(tip.height)?.with_context(|| {
+                format!("the folder has no proof of its block at height {}; leave out --proof", tip.height)
+            })?;
+            files::create_json(file, &FinalBlock { proof, transfers: None })?;
         }
         spinner.set_message("Writing the balances");
         files::create_with(&self.file, |file| {

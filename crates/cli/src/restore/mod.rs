@@ -11,7 +11,7 @@ use anyhow::{Result, anyhow, bail, ensure};
 use futures_util::{StreamExt, stream};
 use serde_json::json;
 use tidewater_api::FinalBlock;
-use tidewater_chain::Height;
+use tidewater_chain::{Chain, Height};
 use tidewater_client::Endpoint;
 use tidewater_node::{
     Config, awaited_block, cut_off_blocks, restore_block, restore_epoch, stored_height, tie_parent,
@@ -63,8 +63,9 @@ pub(crate) struct Restore {
 impl Restore {
     pub(crate) async fn run(self, out: Output) -> Result<()> {
         let Config { genesis, data_dir, .. } = Config::load(&self.config)?;
-        let sources =
-            Sources::new(files::read_chain(&genesis)?, self.from.clone(), self.from_folder.as_deref())?;
+        let chain = files::read_chain(&genesis)?;
+        add_successions(&chain, &data_dir)?;
+        let sources = Sources::new(chain, self.from.clone(), self.from_folder.as_deref())?;
         let (mut next, last) = self.heights.clone().unwrap_or(1..=Height::MAX).into_inner();
         let spinner = spinner("Restoring blocks");
         let (mut restored, mut missed, mut first_failure) = (0, 0, None);
@@ -158,6 +159,18 @@ impl Restore {
             }
         }
     }
+}
+
+/// Gives `chain` the validator's epochs up to its last succession, which no source can prove.
+fn add_successions(chain: &Chain, data_dir: &Path) -> Result<()> {
+    let known = chain.at_genesis();
+    // A damaged folder is no reason not to restore it. If a succession is missed, its first block says so.
+    let _ = tidewater_store::read_epochs(data_dir, &known);
+    let last = known.epochs().filter(|it| it.succeeds().is_some()).last().map_or(0, |it| it.number);
+    for epoch in known.epochs().filter(|it| (1..=last).contains(&it.number)) {
+        chain.add_epoch(epoch.clone())?;
+    }
+    Ok(())
 }
 
 /// The heights that have come, and why the sources did not give the next, if the validator awaited it.

@@ -89,6 +89,47 @@ fn a_survivor_that_was_behind_fetches_the_blocks_up_to_the_succession() {
 }
 
 #[test]
+fn a_survivor_restores_blocks_of_both_epochs_from_a_node_and_from_cold_storage() {
+    let mut chain = Chain::prepare_with(&STAKES, 0, "");
+    chain.launch();
+    chain.pay(0, "old.json");
+    chain.give_testaments();
+    let hash = chain.succeed();
+    chain.folder.trust(&hash);
+    let end = (chain.status(0)["height"].as_u64().unwrap() + 1).next_multiple_of(64);
+    eventually("a file is full", || (0..2).all(|id| chain.status(id)["height"].as_u64() > Some(end)));
+    chain.folder.ok(&format!("export-blocks cold --heights 1-{end} {}", chain.api()));
+    for source in [format!("--from 127.0.0.1:{}", chain.port(0)), "--from-folder cold".into()] {
+        let said = chain.folder.json(&Chain::on(1, &format!("restore {source} --heights 1-{end}")));
+        assert_eq!(said["restored_blocks"], end);
+    }
+}
+
+#[test]
+fn a_follower_asks_for_the_hash_and_goes_on_with_it() {
+    let mut chain = Chain::prepare_with(&STAKES, 1, "");
+    chain.launch();
+    let follower = chain.follow(4, "");
+    chain.pay(0, "old.json");
+    chain.give_testaments();
+    let hash = chain.succeed();
+    drop(follower);
+    let sources = format!("--sources 127.0.0.1:{},127.0.0.1:{}", chain.port(0), chain.port(1));
+    let api = format!("--api 127.0.0.1:{}", chain.port(4));
+    let follow = format!("follow {sources} --data-dir f4 {api}");
+    let follower = chain.folder.spawn(&follow, "f4.log");
+    eventually("its status names the cause", || {
+        String::from_utf8_lossy(&chain.folder.run(&format!("status {api}")).stdout).contains("succession")
+    });
+    assert_eq!(chain.status(4)["healthy"], false);
+    drop(follower);
+
+    let height = chain.height(0);
+    let _follower = chain.folder.spawn(&format!("{follow} --trusted-hash {hash}"), "f4.log");
+    eventually("it follows", || chain.status(4)["healthy"] == true && chain.height(4) > height);
+}
+
+#[test]
 fn balances_are_exported_from_a_stopped_folder_and_can_open_another_chain() {
     let mut chain = Chain::launched(1);
     let payee = chain.folder.account("payee.key");
@@ -98,8 +139,9 @@ fn balances_are_exported_from_a_stopped_folder_and_can_open_another_chain() {
     chain.kill(0..1);
     let said = chain.folder.json(&Chain::on(0, "export out.csv --proof proof.json"));
     assert_eq!((&said["accounts"], &said["supply"]), (&2.into(), &"500000".into()));
-    let proof: Value = serde_json::from_str(&chain.folder.read("proof.json")).unwrap();
-    assert_eq!(proof["header"]["height"], said["height"]);
+    let block: Value = serde_json::from_str(&chain.folder.read("proof.json")).unwrap();
+    assert_eq!(block["proof"]["header"]["height"], said["height"]);
+    assert!(chain.folder.ok("verify proof.json --kind block").contains(said["block"].as_str().unwrap()));
     let shop = chain.folder.ok("address shop.key");
     assert_eq!(chain.folder.read("out.csv"), format!("{},499993\n{},7\n", shop.trim(), payee.trim()));
     chain.folder.fails(&Chain::on(0, "export out.csv"), &["exists already"]);
