@@ -343,6 +343,7 @@ A page called *attacked* tells of an attempt to break a design, and is listed af
 - [A slow validator should cost no more than a dead one](slow-validators.md): the causes, the remedies, and how one that trails is routed around
 - [A starved leader resigns](resigning.md): the signal, the comparison with peers, and why a long wait is not yet a failure
 - [What a change of leader costs](change-of-leader.md): the bound on any gain at short slots, and why none was taken
+- [The cheaper leader and overload, attacked](overload-attacked.md): floods beside 0.3.0, the guardian in a backlog, and why `busy` stays dear
 - [Routing around slow validators, attacked](slow-validators-attacked.md): floods, overload, small chains, and the share for catching up
 
 ## Patches that were set aside
@@ -755,6 +756,7 @@ The first 47 are numbered by their harm, worst first. Those that are still open 
 - [811. `genesis` refused an export with a frozen account](bugs/bug-811-an-export-that-genesis-refused.md)
 - [812. A dry run said that a frozen account would pay](bugs/bug-812-a-dry-run-of-a-frozen-payer.md)
 - [730. One burst of loss kept blocks small for twenty seconds](bugs/bug-730-an-accident-kept-blocks-small.md)
+- [870. `capacity` found nothing with long slots, and anything with short trials](bugs/bug-870-capacity-with-long-slots.md)
 - [740. A leader with a backlog did nothing else until its block was full](bugs/bug-740-a-backlog-holds-up-the-leader.md)
 - [750. A full block at the last moment took over two seconds](bugs/bug-750-full-block-at-the-last-moment.md)
 - [760. An empty disk could not join a chain of 200 million accounts](bugs/bug-760-too-large-to-join.md)

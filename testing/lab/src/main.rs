@@ -75,7 +75,7 @@ enum Command {
     /// Finds the most transfers a second that this machine carries as a validator, or a chain does on it
     ///
     /// It tries one steady load after another, from --rate on, each for --seconds. Without a scenario those default to 16000
-    /// and 10 here, and --accounts to a million. It exits with 1 if no load was carried.
+    /// and 10 (or 25 longer slots) here, and --accounts to a million. It exits with 1 if no load was carried.
     Capacity {
         #[command(flatten)]
         options: capacity::Options,

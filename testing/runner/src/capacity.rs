@@ -21,6 +21,7 @@ const MACHINE_VALIDATORS: u64 = 200;
 /// A lone validator's load comes on so many connections.
 const LONE_CLIENTS: u64 = 8;
 const DRAIN_SECONDS: f64 = 5.0;
+const P99_MS: f64 = 1000.0;
 
 /// Nothing less is tried, unless it was asked for.
 const LEAST_RATE: f64 = 100.0;
@@ -34,9 +35,9 @@ const PRECISION: f64 = 1.15;
 pub struct Options {
     /// What to measure
     subject: Subject,
-    /// A load is carried only if 99 in 100 receipts come within this time
-    #[arg(long, value_name = "MS", default_value_t = 1000, value_parser = clap::value_parser!(u32).range(1..))]
-    p99_ms: u32,
+    /// A load is carried only if 99 in 100 receipts come within this time [default: 1000, or 2.5 slots if that is more]
+    #[arg(long, value_name = "MS")]
+    p99_ms: Option<u32>,
 }
 
 #[derive(Debug, Clone, Copy, PartialEq, Eq, clap::ValueEnum)]
@@ -59,22 +60,12 @@ struct Ceiling {
 }
 
 /// Prints each trial and the ceiling, and says whether any load was carried. The data goes under `scratch`, and is removed.
-pub fn run(mut flags: Flags, options: &Options, scratch: &Path) -> Result<bool> {
-    let is_machine = options.subject == Subject::Machine;
-    if flags.scenario.is_none() {
-        flags.validators.get_or_insert(if is_machine { MACHINE_VALIDATORS } else { CHAIN_VALIDATORS });
-        flags.accounts.get_or_insert(ACCOUNTS);
-        flags.rate.get_or_insert(FIRST_RATE);
-        flags.seconds.get_or_insert(SECONDS);
-        flags.block_transfers = flags.block_transfers.or(is_machine.then_some(MAX_BLOCK_LIMIT as u32));
-    }
-    let scenario = Scenario { drain_seconds: DRAIN_SECONDS, expect: Default::default(), ..flags.scenario()? };
-    ensure!(scenario.load.is_empty(), "capacity chooses the load itself; give a scenario without `load`");
-    ensure!(scenario.rate >= 1.0, "the search begins at --rate, which must be 1 or more");
-    let (interrupted, p99_ms) = (run::interruption()?, options.p99_ms.into());
+pub fn run(flags: Flags, options: &Options, scratch: &Path) -> Result<bool> {
+    let (scenario, p99_ms) = settle(flags, options)?;
+    let interrupted = run::interruption()?;
     files::create_dir(scratch)?;
     let carry = |scenario| carry(scenario, p99_ms, scratch);
-    if !is_machine {
+    if options.subject == Subject::Chain {
         return Ok(measure("the chain", &scenario, &interrupted, carry)?.is_some());
     }
     let following = measure("following", &scenario, &interrupted, |it| follow(it, scratch))?;
@@ -85,6 +76,35 @@ pub fn run(mut flags: Flags, options: &Options, scratch: &Path) -> Result<bool> 
         println!("this machine carried {rate:.0} a second in both parts; use it for up to {:.0}", rate / 2.0)
     });
     Ok(both.is_some())
+}
+
+/// The first trial, and the most that its p99 may be.
+fn settle(mut flags: Flags, options: &Options) -> Result<(Scenario, f64)> {
+    let is_machine = options.subject == Subject::Machine;
+    // The default times are for the usual slot, and grow with a longer one.
+    let usual_ms = Scenario::default().slot_ms;
+    let stretch = |slot_ms: u32| f64::from(slot_ms.max(usual_ms)) / f64::from(usual_ms);
+    if flags.scenario.is_none() {
+        flags.validators.get_or_insert(if is_machine { MACHINE_VALIDATORS } else { CHAIN_VALIDATORS });
+        flags.accounts.get_or_insert(ACCOUNTS);
+        flags.rate.get_or_insert(FIRST_RATE);
+        flags.seconds.get_or_insert(SECONDS * flags.slot_ms.map_or(1.0, stretch));
+        flags.block_transfers = flags.block_transfers.or(is_machine.then_some(MAX_BLOCK_LIMIT as u32));
+    }
+    let scenario = flags.scenario()?;
+    ensure!(scenario.load.is_empty(), "capacity chooses the load itself; give a scenario without `load`");
+    ensure!(scenario.rate >= 1.0, "the search begins at --rate, which must be 1 or more");
+    let (slot_ms, stretch) = (f64::from(scenario.slot_ms), stretch(scenario.slot_ms));
+    let p99_ms = options.p99_ms.map_or(P99_MS * stretch, f64::from);
+    ensure!(
+        p99_ms > slot_ms,
+        "a transfer waits up to a slot for its block, so --p99-ms must be over {slot_ms}"
+    );
+    ensure!(
+        scenario.seconds * 1e3 >= 2.0 * slot_ms,
+        "--seconds must be at least two slots, or no backlog can show"
+    );
+    Ok((Scenario { drain_seconds: DRAIN_SECONDS * stretch, expect: Default::default(), ..scenario }, p99_ms))
 }
 
 fn measure(
@@ -220,6 +240,18 @@ mod tests {
         assert_eq!(find(1e9, 1e6, 54_000.0).0, [54_000.0]);
         assert_eq!(find(0.0, 400.0, 54_000.0), (vec![400.0, 200.0, 100.0], [None, Some(100.0)]));
         assert_eq!(find(1.0, 1.0, 54_000.0).1, [Some(1.0), Some(2.0)]);
+    }
+
+    #[test]
+    fn the_times_follow_a_long_slot_and_those_that_can_show_nothing_are_refused() {
+        let times = |slot_ms, seconds, p99_ms| {
+            let flags = Flags { slot_ms: Some(slot_ms), seconds, ..Flags::default() };
+            let (scenario, p99_ms) = settle(flags, &Options { subject: Subject::Chain, p99_ms }).ok()?;
+            Some([scenario.seconds, scenario.drain_seconds, p99_ms])
+        };
+        assert_eq!([200, 400].map(|slot_ms| times(slot_ms, None, None)), [Some([10.0, 5.0, 1000.0]); 2]);
+        assert_eq!(times(2000, None, None), Some([50.0, 25.0, 5000.0]));
+        assert_eq!([times(1000, None, Some(1000)), times(400, Some(0.001), None)], [None; 2]);
     }
 
     #[test]
