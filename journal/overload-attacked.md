@@ -19,7 +19,7 @@ With tens of thousands waiting after that stall, `expired` came within a block o
 
 ## In the lab
 
-No promise was broken in these. Three earlier runs were void, for the machine gave them no processor.
+No promise was broken in the table's runs. Three earlier runs were void, for the machine gave them no processor.
 
 | | outcome |
 |---|---|
@@ -29,14 +29,16 @@ No promise was broken in these. Three earlier runs were void, for the machine ga
 | three liars drain the share for catching up, while 18% returns | p99 of 783 ms |
 | twice the limit across a change of committee | Blocks stayed full. The excess expired, for the lab shortens the replay window. |
 | four validators on one core, offered up to 24,000 a second | They carried 7,172 a second under that, and 10,755 once it had ended. All was paid. |
+| forecasts of a backlog of 40,000 beside two censors, with lives of 28 blocks, on four seeds | Nothing expired, now or before. |
 | restarts of all and a partition, beside two censors, with lives of 13 blocks, on two seeds | On one, 1,541 expired, and none before. A starved leader had resigned between three windows of censors. |
 
 ## What stays
 
+- **A restart of all turns a short-lived backlog away.** That is [bug 871](bugs/bug-871-a-restart-turns-a-backlog-away.md).
 - **Throughput still does not level off.** In a profile of two validators that said `busy` to 75,000 lines a second, the largest part of that was copying, at a ninth, and writing the JSON about a tenth. So no small change mends it.
   To stop reading a stream during a refusal would. But its client would then have no quick answer, and its lines would expire in the socket. That was not built.
 - **After a restart of all, short lives are noticed a block late.** Only final blocks are sampled, so behind a censor's small block the first honest one held 640, and the next 2,000. A censor whose block has one long-lived transfer should cost a block likewise, by the code. We saw nothing expire for that alone.
-- **On a congested line, leaders give way more often:** 14 and 15 windows in two forecasts, against 9 and 6. Each spends blocks of its backlog's life on one transfer. The p99 was no worse.
+- **On a congested line, leaders give way more often:** 90 windows in eight forecasts of rising and sudden overloads, against 56. Each spends blocks of its backlog's life on one transfer. The overload's p99 was lower in seven of them, and two leaders in a row were skipped in none, against one.
 
 ## `capacity`
 
