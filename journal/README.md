@@ -748,6 +748,9 @@ The first 47 are numbered by their harm, worst first. Those that are still open 
 - [800. `enact` refused just after the last upgrade](bugs/bug-800-enact-saw-a-former-link.md)
 - [720. A leader that had been stopped dealt all its slices again at once](bugs/bug-720-a-stopped-leader-dealt-all-again.md)
 - [721. A sound leader gave way after a skipped window](bugs/bug-721-a-sound-leader-gave-way-after-a-skip.md)
+- [880. Beside release 0.3.0, upgraded validators resigned though all waited alike](bugs/bug-880-old-peers-passed-for-well-fed.md)
+- [881. A window that was lost could pass for resigned](bugs/bug-881-a-lost-window-passed-for-resigned.md)
+- [882. The lab left a robbed validator stopped, and `shirk` had grown milder](bugs/bug-882-two-of-the-labs-weak-machines.md)
 - [700. Unchecked slices of a rival held up the notarized block](bugs/bug-700-a-rival-holds-up-the-fetch.md)
 - [701. One peer's flood passed for a slow machine](bugs/bug-701-a-flood-passes-for-a-backlog.md)
 - [702. Those who came back could not gain on the chain](bugs/bug-702-too-small-a-share-to-gain.md)

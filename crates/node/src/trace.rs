@@ -27,8 +27,8 @@ pub enum Mark {
     Fenced(Slot),
     /// Whether it trails, from now on.
     Trailing(bool),
-    /// It resigned the window that begins with this slot.
-    Resigned(Slot),
+    /// It resigned the window that begins with this slot, and whether it was starved and did so ahead of time.
+    Resigned(Slot, bool),
     /// It ended that window early.
     GaveWay(Slot),
     /// Clients brought it these transfers, named by [`tag`].
@@ -87,7 +87,7 @@ fn mark(note: &Note) -> Option<Mark> {
         Note::Phase(Phase::Voting) => Mark::Voting,
         Note::Fenced(slot) => Mark::Fenced(*slot),
         Note::Trailing(trails) => Mark::Trailing(*trails),
-        Note::Resigned(slot) => Mark::Resigned(*slot),
+        Note::Resigned { slot, is_timely } => Mark::Resigned(*slot, *is_timely),
         Note::GaveWay(slot) => Mark::GaveWay(*slot),
         Note::Submitted(ids) => Mark::Submitted(ids.iter().filter_map(tag).collect()),
         Note::Forwarded(ids) => Mark::Forwarded(ids.iter().filter_map(tag).collect()),

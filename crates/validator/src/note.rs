@@ -15,9 +15,14 @@ pub enum Note {
     Banned(bool),
     /// Whether it trails, from now on. Its clients are then to take all that is pending elsewhere.
     Trailing(bool),
-    /// It could not keep up, and has voted to skip what is left of its own window, which begins with this slot.
-    Resigned(Slot),
-    /// The same, but it closes the remaining blocks at once.
+    /// It could not keep up, and has voted to skip what is left of its own window.
+    Resigned {
+        /// The window's first.
+        slot: Slot,
+        /// Whether it was starved, and said so before the window had begun or was in doubt.
+        is_timely: bool,
+    },
+    /// It could not keep up, and closes the remaining blocks of the window that begins with this slot at once.
     GaveWay(Slot),
     /// It has waited for its fence, and votes and leads from this slot on.
     Fenced(Slot),

@@ -62,7 +62,7 @@ impl Starvation {
         let is_informed = self.told_since.is_some_and(|since| cx.now >= since + cx.timing.standstill);
 
         let ours = self.ours.iter().map(|&(_, percent)| percent as u8).min().unwrap_or(0);
-        let bar = if is_informed { self.bar(view, (ours, cx.me)) } else { f64::INFINITY };
+        let bar = if is_informed { self.bar(cx, view, ours) } else { f64::INFINITY };
         cx.starvation.is_starved = f64::from(ours) >= bar;
         let led = self.led.iter().map(|&(_, percent)| f64::from(percent)).fold(0.0, f64::max);
         cx.starvation.is_acute = cx.starvation.percent >= bar.max(led * TIMES_THE_USUAL);
@@ -95,9 +95,12 @@ impl Starvation {
 
     /// From what percentage one is starved. Three fifths of the stake that we hear say that they are well below it. So liars can
     /// make no more than two fifths resign, and keep them from it only where over a fifth of the honest wait as long.
-    fn bar(&self, view: View, ours: (u8, ValidatorId)) -> f64 {
-        let mut all =
-            Vec::from_iter(self.theirs.iter().map(|(&id, &(percent, _))| (percent, id)).chain([ours]));
+    /// A peer on an old link cannot say, so its silence does not count as that word.
+    fn bar(&self, cx: &Context, view: View, ours: u8) -> f64 {
+        let said = self.theirs.iter().filter(|&(&id, _)| !cx.old_links.contains(id));
+        let mute = cx.old_links.iter().filter(|&id| view.peers.presence().is_heard(cx.now, id));
+        let mut all = Vec::from_iter(said.map(|(&id, &(percent, _))| (percent, id)).chain([(ours, cx.me)]));
+        all.extend(mute.map(|id| (100, id)));
         all.sort_unstable_by(|a, b| b.cmp(a));
         let (heard, mut worse) = (u128::from(view.peers.presence().heard_stake()), 0);
         let usual = all.iter().find(|&&(_, id)| {

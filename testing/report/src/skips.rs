@@ -21,7 +21,7 @@ pub(super) struct Skips {
     pub(super) skipped_leaders: Vec<Skipped>,
     /// The honest validators that trailed at some time. Their slots do not count meanwhile.
     pub(super) trailed: Vec<ValidatorId>,
-    /// The first slot of each window that its leader resigned. Those do not count either.
+    /// The first slot of each window that a starved leader resigned ahead of time. Those do not count either.
     resigned_slots: Vec<Slot>,
     #[serde(flatten)]
     pub(super) windows: Windows,
@@ -42,10 +42,19 @@ pub struct Windows {
 /// What a leader said that it did with its window.
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]
 pub enum Yielded {
-    /// It voted to skip it.
+    /// It was starved, and voted to skip it ahead of time. Only that is an excuse.
     Resigned,
+    /// It voted to skip it, but in its turn, or only because it trailed.
+    BrokeOff,
     /// It closed its blocks early.
     GaveUp,
+}
+
+impl Yielded {
+    /// What a resignation counts as.
+    pub fn resigned(is_timely: bool) -> Self {
+        if is_timely { Self::Resigned } else { Self::BrokeOff }
+    }
 }
 
 impl Windows {
@@ -55,7 +64,7 @@ impl Windows {
         for slots in slots.chunk_by(|a, b| Window::of(a.0) == Window::of(b.0)) {
             it.windows += 1;
             match (slots.iter().any(|&(_, is_skipped)| is_skipped), yielded(Window::of(slots[0].0))) {
-                (true, Some(Yielded::Resigned)) => it.windows_resigned += 1,
+                (true, Some(Yielded::Resigned | Yielded::BrokeOff)) => it.windows_resigned += 1,
                 (true, _) => it.windows_skipped += 1,
                 (false, Some(Yielded::GaveUp)) => it.windows_given_up += 1,
                 (false, _) => {}
@@ -141,7 +150,7 @@ pub(super) fn measure(plan: &Plan, chain: &Chain, history: &History, finals: &[(
 
 fn yielded(history: &History) -> BTreeMap<Window, Yielded> {
     let said = history.traces.iter().flatten().filter_map(|(_, mark)| match mark {
-        Mark::Resigned(slot) => Some((Window::of(*slot), Yielded::Resigned)),
+        Mark::Resigned(slot, is_timely) => Some((Window::of(*slot), Yielded::resigned(*is_timely))),
         Mark::GaveWay(slot) => Some((Window::of(*slot), Yielded::GaveUp)),
         _ => None,
     });

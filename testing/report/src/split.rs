@@ -75,8 +75,11 @@ impl Times {
                         times.finalized.insert(claim.slot(), at_us);
                     }
                 }
-                Mark::Voting | Mark::Fenced(_) | Mark::Trailing(_) | Mark::Resigned(_) | Mark::GaveWay(_) => {
-                }
+                Mark::Voting
+                | Mark::Fenced(_)
+                | Mark::Trailing(_)
+                | Mark::Resigned(..)
+                | Mark::GaveWay(_) => {}
             }
         }
         times

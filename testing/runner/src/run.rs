@@ -68,6 +68,7 @@ pub fn run(scenario: Scenario, out: &Path, scratch: &Path) -> Result<Report> {
         Ok((offering.is_finished() && floods.iter().all(JoinHandle::is_finished))
             || interrupted.load(Ordering::Relaxed))
     })?;
+    cluster.relent();
     outcome(offering)?;
     floods.into_iter().try_for_each(outcome)?;
     if plan.scenario.groups.iter().any(|group| !group.lives.is_empty()) {

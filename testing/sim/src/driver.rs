@@ -5,7 +5,7 @@ use std::rc::Rc;
 use rand::Rng;
 use tidewater_chain::ValidatorId;
 use tidewater_snapshot::{Certified, Done};
-use tidewater_validator::{Command, Event, MAX_MESSAGE_BYTES, Message, Outcome};
+use tidewater_validator::{Command, Event, MAX_MESSAGE_BYTES, Message, Note, Outcome};
 
 use super::archiver::Errand;
 use super::host::Input;
@@ -194,6 +194,7 @@ impl World<'_> {
                 let batch = batch.ok_or_else(|| Stop::Violation("answers", format!("no ticket {ticket}")))?;
                 self.oracle.on_admitted(self.now, host.id, batch, &verdicts)?;
             }
+            Command::Note(Note::Resigned { slot, .. }) => self.oracle.on_resigned(self.now, index, slot),
             other => self.oracle.on_command(self.now, host.id, &other, &host.disk)?,
         }
         Ok(())

@@ -163,6 +163,12 @@ impl Plan {
         if rng.random_ratio(1, 4) { rng.random_range(0..=100) } else { 0 }
     }
 
+    /// Whether a host has lately waited for so long that it may resign.
+    pub(super) fn was_starved(&self, host: HostId, now: Micros) -> bool {
+        let waited = |ago| self.waiting_percent(host, now.saturating_sub(ago)) >= 12;
+        self.is_starving && (waited(0) || waited(2 * SECOND))
+    }
+
     /// Whether the crash that ends this life of a host is a reboot.
     pub(super) fn reboots(&self, host: HostId, life: u32) -> bool {
         let crash = (host as u64) << 32 | u64::from(life);

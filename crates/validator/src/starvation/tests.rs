@@ -24,14 +24,17 @@ impl Coming {
         Self { bench: Bench::of(test, me), it: Starvation::default(), heard: 99 }
     }
 
+    /// The others, with the present leader first.
+    fn line(&self) -> Vec<ValidatorId> {
+        let (me, leader) = (self.bench.cx.me, self.bench.cx.chain.leader(1));
+        [leader].into_iter().chain((0..VALIDATORS).filter(|&id| id != me && id != leader)).collect()
+    }
+
     /// For `ms`, it waits for `percent` of the time, and those at some places in the line of the others say that they wait so much.
-    /// The present leader is first in that line. Returns whether it was ever starved, and whether that was ever acute.
+    /// Returns whether it was ever starved, and whether that was ever acute.
     fn play(&mut self, ms: u32, percent: u32, others: &[(Range<usize>, u8)]) -> (bool, bool) {
+        let (line, me) = (self.line(), self.bench.cx.me);
         let (Self { bench, it, heard }, mut ever) = (self, (false, false));
-        let (me, leader) = (bench.cx.me, bench.cx.chain.leader(1));
-        let line = Vec::from_iter(
-            [leader].into_iter().chain((0..VALIDATORS).filter(|&id| id != me && id != leader)),
-        );
         for _ in 0..ms / LINKS_INTERVAL.as_millis() as u32 {
             bench.wait(LINKS_INTERVAL);
             line[..*heard].iter().chain([&me]).for_each(|&id| bench.peers.hear(bench.cx.now, id));
@@ -79,6 +82,18 @@ fn a_coming_leader_judges_its_peers_by_the_same_bar() {
 #[test]
 fn the_dead_do_not_count_as_well_fed() {
     assert!(!Coming { heard: 64, ..Coming::new() }.play(5_000, 50, &[(0..30, 50)]).0);
+}
+
+#[test]
+fn peers_on_old_links_do_not_count_as_well_fed_nor_twice_nor_when_dead() {
+    let is_starved = |old: Range<usize>, heard, others| {
+        let mut coming = Coming { heard, ..Coming::new() };
+        coming.bench.cx.old_links = coming.line()[old].iter().copied().collect();
+        coming.play(5_000, 50, others).0
+    };
+    assert!(!is_starved(0..99, 99, &[]) && !is_starved(0..30, 99, &[(30..40, 50)]));
+    assert!(is_starved(0..39, 99, &[]) && is_starved(0..30, 99, &[(0..30, 100)]));
+    assert!(is_starved(64..99, 64, &[]));
 }
 
 #[test]

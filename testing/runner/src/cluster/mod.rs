@@ -204,6 +204,12 @@ impl Cluster {
         }
     }
 
+    /// Lets those run on that are in a burst of stolen time.
+    pub(crate) fn relent(&mut self) {
+        self.starver.relent();
+        self.starve(0);
+    }
+
     /// Records the validators that have ended unasked, and says where to look for the reasons.
     pub(crate) fn reap(&mut self) -> Result<Vec<PathBuf>> {
         let mut ended = Vec::new();

@@ -58,6 +58,11 @@ impl Starver {
         }
         *seen = Some((process.id(), stops));
     }
+
+    /// From now on [`Self::starve`] stops nobody, and wakes those that it has stopped.
+    pub(super) fn relent(&mut self) {
+        self.victims.values_mut().for_each(|victim| victim.weakness.stolen_percent = 0.0);
+    }
 }
 
 impl Drop for Starver {
@@ -100,6 +105,20 @@ mod tests {
         let machine = Some(Weakness { cores: (cores as usize).try_into().ok(), ..Weakness::default() });
         let scenario = Scenario { validators: 1, machine, ..Scenario::default() };
         Plan::new(scenario, vec![Host::local()], vec![1], Default::default()).unwrap()
+    }
+
+    #[test]
+    fn no_victim_stays_stopped_once_the_starver_relents() {
+        let mut starver = Starver::new(&plan(0)).unwrap();
+        starver.victims.values_mut().for_each(|victim| victim.weakness.stolen_percent = 100.0);
+        let mut process = Command::new("cat").stdin(Stdio::piped()).spawn().unwrap();
+        let is_stopped = [false, true].map(|relents| {
+            relents.then(|| starver.relent());
+            starver.starve(0, &process, 0);
+            starver.victims[&0].seen.unwrap().1
+        });
+        process.kill().and_then(|()| process.wait()).unwrap();
+        assert_eq!(is_stopped, [true, false]);
     }
 
     #[test]

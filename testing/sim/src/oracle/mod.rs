@@ -28,11 +28,11 @@ use tidewater_rotor::Contents;
 use tidewater_scenario::lie::Lie;
 use tidewater_validator::{Admission, Command, Counter, Job, Message, Note, Time, Validator};
 
-use super::Micros;
 use super::cluster::Cluster;
 use super::disk::{Disk, Entry, Mishap};
 use super::paths::Paths;
 use super::plan::Plan;
+use super::{HostId, Micros};
 use archives::Archives;
 use ballots::Ballots;
 use barriers::Barriers;
@@ -273,6 +273,13 @@ impl<'a> Oracle<'a> {
         }
     }
 
+    /// Only the plan says who is starved.
+    pub(super) fn on_resigned(&mut self, now: Micros, host: HostId, slot: Slot) {
+        if self.plan.was_starved(host, now) {
+            self.progress.on_resigned(now, slot);
+        }
+    }
+
     pub(super) fn on_false_word(&mut self, now: Micros, slot: Slot) {
         self.splits.on_any_word(now, slot);
     }
@@ -352,7 +359,6 @@ impl<'a> Oracle<'a> {
                 self.desks[usize::from(id)].trails = *trails;
                 self.paths.reach("a validator trails");
             }
-            Note::Resigned(slot) if self.plan.is_starving => self.progress.on_resigned(*slot),
             Note::Certified(certificate) => {
                 self.ballots.check_certificate(certificate)?;
                 self.memory.on_certified(id, certificate);

@@ -112,8 +112,12 @@ impl<'a> Progress<'a> {
         }
     }
 
-    pub(super) fn on_resigned(&mut self, slot: Slot) {
-        self.resigned.insert(Window::of(slot));
+    /// It is no excuse for a window that some had already voted to skip.
+    pub(super) fn on_resigned(&mut self, now: Micros, slot: Slot) {
+        let window = Window::of(slot);
+        if self.first_skip_at.get(&window).is_none_or(|&at| at >= now) {
+            self.resigned.insert(window);
+        }
     }
 
     pub(super) fn on_start(&mut self, now: Micros, id: ValidatorId, tip: Slot, log: &Recovered) {
