@@ -78,7 +78,7 @@ These ran once each on a crowded machine, so they are provisional. All was carri
 - **A long wait is not a failure.** At first a leader gave up at twice the bar. One that waited for 55% had been getting by, its successors resigned in a hurry, and 668 / 1,100 became 815 / 2,319. Now its inbox must be behind too, or its own limit far below the others' blocks.
 - **Resigning gains nothing where no leader would have failed.** On seed 7202 five windows of twelve were resigned, for 657 / 1,067 against 670 / 1,042. They cost no time either.
 - **Sparing the starved their relaying** changed nothing there by itself: 1,062, 1,027 and 1,030 against 1,091, 1,049 and 997.
-- **`forecast-uneven-tiny` itself still collapses,** with p99s of 6,683 before and 7,110 to 12,176 in two early forms. Its median machine is at its limit, so no leader is better.
+- **`forecast-uneven-tiny` itself still collapses,** with p99s of 6,683 before and 7,110 to 12,176 in two early forms. Its median machine is at its limit, so no leader is better. The last form [does no harm there](resigning-attacked.md#the-uneven-fleet).
 
 ## The heap
 
