@@ -342,6 +342,7 @@ A page called *attacked* tells of an attempt to break a design, and is listed af
 - [Uneven machines in a forecast](uneven-machines.md): the collapse of 0.3.0 among 1,200, and the model that shows it
 - [A slow validator should cost no more than a dead one](slow-validators.md): the causes, the remedies, and how one that trails is routed around
 - [A starved leader resigns](resigning.md): the signal, the comparison with peers, and why a long wait is not yet a failure
+- [Resigning and the nearest quorum, attacked](resigning-attacked.md): old peers, an excuse that was too wide, and the uneven fleet again
 - [What a change of leader costs](change-of-leader.md): the bound on any gain at short slots, and why none was taken
 - [The cheaper leader and overload, attacked](overload-attacked.md): floods beside 0.3.0, the guardian in a backlog, and why `busy` stays dear
 - [Routing around slow validators, attacked](slow-validators-attacked.md): floods, overload, small chains, and the share for catching up
