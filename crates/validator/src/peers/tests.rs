@@ -253,6 +253,10 @@ fn what_votes_wait_for_goes_first_to_the_nearest_quorum_that_is_up() {
         region.for_each(|peer| peers.on_pong(&cx, peer, stamp, false));
     }
     peers.order(&mut cx);
+    assert_eq!(peers.quorum_first(), peers.all(), "a short fan-out goes to the farthest first");
+
+    cx.tuning.longest_short_fan_out = 9;
+    peers.order(&mut cx);
     assert_eq!(**peers.quorum_first(), [4, 5, 6, 1, 2, 3, 9, 7, 8]);
     assert_eq!(**peers.all(), [9, 7, 8, 4, 5, 6, 1, 2, 3]);
 
