@@ -26,7 +26,7 @@ That row also counts its datagrams against a twentieth fewer transfers, as its p
 ## What was built
 
 **Pieces and seals go first to the nearest 60% of the stake.** They had gone to the farthest first, so that all would hold a block at about the same time. But Frankfurt and Washington make a block final by themselves, in two rounds, and Tokyo hears of that long after it has the block.
-So those two now hold it 6 to 13 ms sooner, and Tokyo 13 ms later, with 40 ms still to spare. A validator needs only its own round trips to know its nearest quorum. It leaves out those that are down.
+So those two now hold it 6 to 13 ms sooner, and Tokyo 13 ms later, with 40 ms still to spare. A validator needs only its own round trips to know its nearest quorum. It leaves out those that are down. Only [a long fan-out](bugs/bug-860-the-order-of-a-short-fan-out.md) is ordered so.
 
 **Half of the collectors take the final votes.** There are 48 so that a region of 7% has one of its own. But its merchants are answered on the one-round certificate, which all 48 still make.
 A validator gets about six near copies of a certificate or a sum, where it got ten. Nothing changes on the wire, and collectors of 0.3.0 that hear less pass on the others' certificates.
