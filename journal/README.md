@@ -766,3 +766,4 @@ The first 47 are numbered by their harm, worst first. Those that are still open 
 - [750. A full block at the last moment took over two seconds](bugs/bug-750-full-block-at-the-last-moment.md)
 - [760. An empty disk could not join a chain of 200 million accounts](bugs/bug-760-too-large-to-join.md)
 - [860. The order of a short fan-out cost slots on a full line](bugs/bug-860-the-order-of-a-short-fan-out.md)
+- [861. The start of an overload passed for an accident](bugs/bug-861-an-overload-passes-for-an-accident.md)

@@ -30,7 +30,7 @@ const EPISODE_SLOTS: u32 = 3;
 /// goes on, or comes back as soon as blocks grow again.
 const ACCIDENT_SLOTS: [u32; 2] = [8, 4];
 
-/// It is none if leaders have sent over so many times the assured block. A backlog on the ramp stays under that.
+/// It is none if leaders have sent over so many times the assured block, now or just before. A backlog on the ramp stays under that.
 const ACCIDENT_LOAD: f64 = 3.0;
 
 /// A lost window leaves the capacity at so many times the assured block, or its backlog would never drain.
@@ -61,6 +61,8 @@ pub(super) struct CongestionWindow {
     assured: f64,
     counted: f64,
     congested_at: Option<Time>,
+    /// When a block last became final that was too large for an accident. A line that has saved up room carries one or two.
+    surged_at: Option<Time>,
     /// Until when the present episode counts as an accident, if it has begun as one.
     accident_until: Option<Time>,
     /// This episode has cut the capacity, and has yet to do harm.
@@ -79,6 +81,7 @@ impl CongestionWindow {
             assured: 0.0,
             counted: 0.0,
             congested_at: None,
+            surged_at: None,
             accident_until: None,
             is_on_trial: false,
             is_first_measure: false,
@@ -97,7 +100,8 @@ impl CongestionWindow {
     pub(super) fn on_congestion(&mut self, now: Time, Congestion { offered, loss, is_harmful }: Congestion) {
         let [calm, longest] = ACCIDENT_SLOTS.map(|slots| self.slot * slots);
         let has_shown_room = self.capacity.is_infinite() && self.counted >= ASSURED_BLOCKS / 2.0;
-        if has_shown_room && !self.was_congested_within(now, calm) {
+        let follows_surge = self.surged_at.is_some_and(|at| now < at + self.slot * EPISODE_SLOTS);
+        if has_shown_room && !follows_surge && !self.was_congested_within(now, calm) {
             self.accident_until = Some(now + longest);
         }
         if self.accident_until.is_some_and(|end| now < end) && offered <= ACCIDENT_LOAD * self.assured {
@@ -138,6 +142,9 @@ impl CongestionWindow {
 
     /// A block of so many `transfers` is final, on a chain whose limit is `full`.
     pub(super) fn on_final(&mut self, now: Time, transfers: u32, full: f64) {
+        if self.assured > 0.0 && f64::from(transfers) > ACCIDENT_LOAD * self.assured {
+            self.surged_at = Some(now);
+        }
         // Anyone can make an empty block, and it says nothing of what the chain carries.
         if transfers > 0 && !self.was_congested_within(now, self.slot * EPISODE_SLOTS) {
             self.counted = (self.counted + 1.0).min(ASSURED_BLOCKS);
