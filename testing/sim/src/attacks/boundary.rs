@@ -295,18 +295,22 @@ fn an_epoch_begins_though_its_first_three_leaders_are_dead() {
     assert!(first_of_epoch_1(&world).skipped_slots().count() >= 12);
 }
 
+/// Which of the rivals each leader holds is drawn, so it goes on until two differ. Every run on the way must pass too.
 #[test]
 fn of_two_changes_that_are_announced_on_two_branches_one_takes_effect() {
-    let plan =
-        Plan { heal_at: 30 * SECOND, ..Plan::changing(0, Succession { has_rivals: true, ..usual() }, 4) };
-    let cluster = Cluster::new(&plan);
-    let mut world = World::new(&plan, &cluster, false);
-    run_to(&mut world, Moment::Announced);
-    // Its leader has logged the block, and sends it only when the others have given up on it.
-    let leader = cluster.chain.leader(super::status(&world, 2).window.first());
-    world.pause(leader.into(), world.now + 4 * SECOND);
-    assert_eq!(world.run_until(Micros::MAX), Ok(()));
-    assert!(world.oracle.paths.has("epoch: rival changes are announced"));
+    let has_had_rivals = (0..16).any(|seed| {
+        let succession = Succession { has_rivals: true, ..usual() };
+        let plan = Plan { heal_at: 30 * SECOND, ..Plan::changing(seed, succession, 4) };
+        let cluster = Cluster::new(&plan);
+        let mut world = World::new(&plan, &cluster, false);
+        run_to(&mut world, Moment::Announced);
+        // Its leader has logged the block, and sends it only when the others have given up on it.
+        let leader = cluster.chain.leader(super::status(&world, 2).window.first());
+        world.pause(leader.into(), world.now + 4 * SECOND);
+        assert_eq!(world.run_until(Micros::MAX), Ok(()), "seed {seed}");
+        world.oracle.paths.has("epoch: rival changes are announced")
+    });
+    assert!(has_had_rivals);
 }
 
 /// Needed newcomers lack blocks that only the founders of two epochs ago hold, and a restart of all has lost every snapshot.
