@@ -93,4 +93,4 @@ The last two rows are of earlier forms. So are these real runs, on busy cores, w
 - For 256 blocks after an outage, a flood of short-lived transfers can still lift the limit, and so may cost windows on a thin line. `a_flood_of_short_lived_transfers_…` is expected to fail: a life of 20 cost two or three leaders in a row in 3 seeds of 4, and a life of 60 in none.
 - We have not compared what 0.2.0 and 0.1.0 carry in a long overload. The lab of 0.1.0 refused our forecasts' scenarios.
 
-**Later** [the ramp](../one-rate.md#the-ramp) replaced the urgent limit, and both of those tests pass, the second on 24 seeds.
+**Later** [the ramp](../one-rate.md#the-ramp) replaced the urgent limit, and the first of those tests passes. The second fails less often, as any sudden overload can.
