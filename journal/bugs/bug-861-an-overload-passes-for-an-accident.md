@@ -8,5 +8,6 @@ The next had 1,832, but when the loss showed, the last slot's pieces came to und
 **The fix.** Congestion is no accident within three slots of a final block of over three times the assured size.
 
 **The price.** A true accident that comes just after such a rise leaves a limit, as every accident did in 0.3.0.
+The known issue of a flood after an outage showed on none of 24 seeds with bug 860 mended alone. With this too it shows on seed 13, so it stays. We did not find whether that is chance.
 
 **The tests** are `the_blocks_that_begin_an_overload_of_a_shared_line_…`, which failed, and `congestion_just_after_a_surge_…`.
