@@ -60,6 +60,7 @@ A page called *attacked* tells of an attempt to break a design, and is listed af
 - [Fixed shards, attacked](fixed-shards-attacked.md): blocks lost at a boundary, and adopted shards that wore away
 - [Handing the archive over](handing-over.md): who keeps old shares, what lies about epochs found, and where each schedule is tested
 - [Changes without a mailing list](intents.md): say first and sign last, what an intent may outlast, and when the protocol switches
+- [Intents, attacked](intents-attacked.md): a backup that brought one back, and slow restarts that could stop a large chain
 - [The frame of protocol 3](protocol-3.md): one `Rules` for each epoch, a version of proofs, and who is ready
 - [The slot's time as a parameter](slot-time.md): a replay window that changes, and what keeps its length in time
 - [The slot's time, attacked](slot-time-attacked.md): hidden changes, killed payouts and late resends, and what held
@@ -747,6 +748,10 @@ The first 47 are numbered by their harm, worst first. Those that are still open 
 - [840. After a succession, `restore` refused cold storage and new blocks](bugs/bug-840-no-restore-after-a-succession.md)
 - [801. A wholly new committee could never change again](bugs/bug-801-peaks-only-at-the-boundary.md)
 - [800. `enact` refused just after the last upgrade](bugs/bug-800-enact-saw-a-former-link.md)
+- [830. A backup brought a withdrawn intent back](bugs/bug-830-a-backup-brought-an-intent-back.md)
+- [831. Slow restarts could stop a large chain](bugs/bug-831-slow-restarts-at-once.md)
+- [832. One busy answer ended `await-restart`](bugs/bug-832-a-busy-moment-ended-the-wait.md)
+- [833. "Withdrawn", of an upgrade that the validator still signs](bugs/bug-833-withdrawn-and-still-ready.md)
 - [720. A leader that had been stopped dealt all its slices again at once](bugs/bug-720-a-stopped-leader-dealt-all-again.md)
 - [721. A sound leader gave way after a skipped window](bugs/bug-721-a-sound-leader-gave-way-after-a-skip.md)
 - [880. Beside release 0.3.0, upgraded validators resigned though all waited alike](bugs/bug-880-old-peers-passed-for-well-fed.md)

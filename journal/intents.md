@@ -42,7 +42,7 @@ The first two rows are counted by a test in which 19% send junk, and the rest is
 
 So an intent names the epoch that its operator saw. It lapses if a later one touches the same member, name or address, any rule of money if it has one, the slot or the block limit if it has either, or the protocol. One that names a stake also lapses when the total moves by a tenth. That is a function of the chain, so no record of "done" can be lost.
 
-A withdrawal is not on the chain, and a backup would undo it. So a validator that finds its log old, missing or damaged sets its intents aside.
+A withdrawal is not on the chain, and a backup would undo it. So a validator sets its intents aside at any start at which [its anchor does not vouch for the log](bugs/bug-830-a-backup-brought-an-intent-back.md).
 
 ## When the protocol switches
 
@@ -75,5 +75,5 @@ We guessed that the simulator's first failure with intents would be theirs. Seed
 - New keys have no link, so an intent that gives them over 20% is refused. Replacing one key of four still takes `approve`.
 - An issuer's consent is for one epoch, so that intent lapses at any other change.
 - With over a fifth of the coming stake silent or unwilling, only `enact --force` passes a change.
-- An old copy that lacks no vote, or that its operator falsely confirms, keeps a withdrawn intent until that expires.
+- An old copy that lacks nothing of the log keeps a withdrawn intent until that expires.
 - The wait for stragglers is counted in memory, so a restart begins a validator's own again.

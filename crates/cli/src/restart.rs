@@ -18,13 +18,14 @@ use crate::output::{Output, percent, time};
 /// After a start a validator sits out up to so many slots, in which it may have voted before.
 const SLOTS_SAT_OUT: u64 = 40;
 
-/// All the stake has had a turn after so many windows.
-const CYCLE_WINDOWS: u64 = 128;
+/// All the stake has had a turn after so many windows, for each so many slots that it is away. So a tenth is away at once, however
+/// long a restart takes. Silence cannot be relied on for that, for among 1,200 it shows only after a minute.
+const CYCLE: (u64, u64) = (128, 52);
 
 /// Wait for a moment at which restarting a validator costs the chain no slot
 ///
 /// It ends with 0 when the validator is not about to lead, enough of the others are heard, and it is its turn. So every operator can
-/// run it at the same time. That takes a few minutes, and longer with over a fifth of the stake. It ends at once if the validator
+/// run it at the same time. That takes a few minutes, and longer with a long downtime or over a fifth of the stake. It ends at once if the validator
 /// does not vote anyway.
 #[derive(clap::Args)]
 #[command(mut_arg("endpoints", |api| api.help("The validator. Of a list, the first is asked")))]
@@ -47,9 +48,18 @@ impl AwaitRestart {
     pub(crate) async fn run(self, out: Output) -> Result<()> {
         let (client, node) = (self.connection.client()?, &self.connection.api.endpoints[0]);
         let (chain, began, mut said) = (client.chain(), Instant::now(), Vec::new());
+        let limit = Duration::from_secs(self.timeout);
         loop {
             let status = within(Timing::of(chain).request, node.status()).await;
-            let status = status.map_err(|fault| anyhow::anyhow!("{node} {fault}"))?;
+            let status = match status {
+                Ok(status) => status,
+                // One that has answered before may be busy for a moment.
+                Err(_) if !said.is_empty() && began.elapsed() < limit => {
+                    sleep(Duration::from_secs(1)).await;
+                    continue;
+                }
+                Err(fault) => anyhow::bail!("{node} {fault}"),
+            };
             ensure!(
                 status.chain_id == chain.id(),
                 "{node} is of another chain; name its genesis with --genesis"
@@ -67,7 +77,6 @@ impl AwaitRestart {
                 let words = format!("Restart it now: it leads none of the next {away} slots.");
                 return out.show(&words, &json!({ "slot": status.finalized_slot }));
             };
-            let limit = Duration::from_secs(self.timeout);
             ensure!(
                 began.elapsed() < limit,
                 "no such moment came in {}. Last it was waiting {obstacle}",
@@ -112,10 +121,11 @@ impl AwaitRestart {
 fn is_turn(committee: &Committee, me: ValidatorId, slot: Slot, away: u64) -> bool {
     let before: u128 =
         committee.ids().take_while(|&id| id != me).map(|id| u128::from(committee.stake(id))).sum();
-    let place = (before * u128::from(CYCLE_WINDOWS) / u128::from(committee.total())) as u64;
+    let cycle = CYCLE.0 * away / CYCLE.1;
+    let place = (before * u128::from(cycle) / u128::from(committee.total())) as u64;
     // Its last block is final, so nobody needs its pieces any more.
     let has_just_led = committee.leader(slot.saturating_sub(SLOTS_PER_WINDOW - 1)) == me;
-    (has_just_led || Window::of(slot).0 % CYCLE_WINDOWS == place)
+    (has_just_led || Window::of(slot).0 % cycle == place)
         && (slot + 1..=slot + away).all(|slot| committee.leader(slot) != me)
 }
 
@@ -135,5 +145,27 @@ fn every_validator_gets_turns_in_which_it_leads_nothing_and_few_have_one_at_once
             have_gone.extend(going);
         }
         assert_eq!(have_gone.len(), stakes.len());
+    }
+}
+
+#[test]
+fn few_are_away_at_once_though_restarts_are_slow_and_nobody_notices_a_silence() {
+    let stakes = Vec::from_iter((1..=1_200).map(|rank| (1e4 / f64::from(rank).sqrt()) as u64));
+    let test = tidewater_chain::testing::TestChain::new(&stakes);
+    let committee = test.chain.genesis_committee();
+    // These are downtimes of 5, 60 and 120 s.
+    for away in [52, 190, 340] {
+        let mut back_at = std::collections::BTreeMap::new();
+        for slot in (0..250).map(|window| Window(window).last()) {
+            for id in committee.ids().filter(|&id| is_turn(committee, id, slot, away)) {
+                back_at.entry(id).or_insert(slot + away);
+            }
+            let gone = back_at.iter().filter(|it| *it.1 > slot).map(|it| committee.stake(*it.0)).sum();
+            assert!(
+                !committee.exceeds(gone, 25),
+                "{} are away for {away} slots",
+                percent(gone, committee.total())
+            );
+        }
     }
 }

@@ -7,7 +7,7 @@ use std::sync::Arc;
 use anyhow::{Context, Result};
 use parking_lot::Mutex;
 use tidewater_api::{IntentStage as Stage, IntentStatus};
-use tidewater_chain::{Chain, Change, Intent, IntentError, MAX_INTENTS, PROTOCOL, Parameter};
+use tidewater_chain::{Chain, Change, Intent, IntentError, MAX_INTENTS, PROTOCOL, Parameter, Recovered};
 use tidewater_net::Versions;
 use tidewater_validator::{IntentStage, IntentStanding, Wishes};
 
@@ -27,7 +27,7 @@ pub(crate) struct IntentDesk {
 
 impl IntentDesk {
     /// A file that cannot be read costs only its intents, which the status then shows this validator to be missing from.
-    pub(crate) fn open(config: &Config, may_be_old: bool) -> Self {
+    pub(crate) fn open(config: &Config, recovered: &Recovered) -> Self {
         let path = config.data_dir.join(FILE);
         let read = std::fs::read(&path).and_then(|json| Ok(serde_json::from_slice::<Vec<Intent>>(&json)?));
         if let Some(error) = read.as_ref().err().filter(|it| it.kind() != ErrorKind::NotFound) {
@@ -41,19 +41,21 @@ impl IntentDesk {
             writing: Mutex::default(),
             shown: Mutex::default(),
         };
-        if may_be_old {
+        // Only the anchor tells a folder from its backup. Peers forget the votes that would show one to be old.
+        if recovered.fence.is_none() || !recovered.is_anchored {
             desk.forget();
         }
         desk
     }
 
-    /// For a data folder that is an old copy, and so may hold intents that have been withdrawn since.
+    /// For a data folder that may be an old copy, and so hold intents that have been withdrawn since.
     pub(crate) fn forget(&self) {
         if !std::mem::take(&mut *self.given.lock()).is_empty() {
             tracing::warn!(
                 "{FILE} may be old, so it is set aside; give each intent again with `tidewater intend`"
             );
-            if let Err(error) = std::fs::rename(&self.path, self.path.with_extension("old")) {
+            let aside = self.path.with_extension("old");
+            if let Err(error) = std::fs::rename(&self.path, &aside).and_then(|()| files::sync(&aside)) {
                 tracing::warn!(%error, "{FILE} cannot be set aside; delete it");
             }
         }

@@ -13,6 +13,8 @@ use super::summary::Summary;
 use crate::files;
 use crate::output::{Output, note, percent};
 
+const WITHHOLD: &str = "put `withhold_upgrade = true` at the top of the config, and restart the validator";
+
 /// The validator on this machine.
 #[derive(clap::Args)]
 struct Own {
@@ -37,7 +39,8 @@ impl Own {
 ///
 /// Give the changes as to `tidewater propose`, or a proposal's file, or the id of one that `tidewater intents` lists. It takes 60% of
 /// the present stake and 80% of the stake as it will be. An intent outlasts restarts and other changes. It lapses if one of those
-/// touches the same member or kind of rule, or moves the total stake by a tenth. Run this on the validator's machine, as its user.
+/// touches the same member or kind of rule, or moves the total stake by a tenth. Give it again after a reboot or a restore. Run this
+/// on the validator's machine, as its user.
 #[derive(clap::Args)]
 #[command(after_help = "Examples:
   tidewater intend --remove cy --stake bo=30
@@ -127,11 +130,17 @@ impl Withdraw {
         let upgrade = Intent::upgrade(&chain).map(|it| Intent::short(&it.id()));
         ensure!(
             is_given(self.id.clone()) || upgrade.as_ref() != Some(&self.id),
-            "that is the upgrade of the protocol; put `withhold_upgrade = true` at the top of the config, and restart the validator"
+            "that is the upgrade of the protocol; {WITHHOLD}"
         );
         let intent = find(book.given.iter(), &self.id)?;
         let last: Height = tidewater_node::withdraw(&data_dir, &intent.id())?;
+        let is_still_ready =
+            upgrade == Some(Intent::short(&intent.id())) && !Config::load(&self.own.config)?.withhold_upgrade;
         let words = match intent.proposal(&chain, book.height) {
+            _ if is_still_ready => format!(
+                "It is off the list, but the validator still counts as ready, and signs the upgrade once the wait is over. To hold \
+                 that back, {WITHHOLD}."
+            ),
             Ok(_) => format!(
                 "Withdrawn. If enough of the stake had said it, the validator may have signed already, and that holds up to height \
                  {last}. The chain is at {}.",

@@ -1,10 +1,13 @@
 //! Changes that operators give their own validators, with no file passed round.
 
+use std::sync::atomic::{AtomicUsize, Ordering};
+
 use serde_json::Value;
 
 use super::operators::SHORT_DELAY;
 use crate::chain::Chain;
 use crate::common::eventually;
+use crate::payout::proxy;
 
 impl Chain {
     /// Gives the intent's id.
@@ -87,6 +90,24 @@ fn a_withdrawn_intent_counts_for_nothing_and_an_old_disk_does_not_bring_it_back(
 }
 
 #[test]
+fn a_backup_that_no_peer_can_show_to_be_old_brings_no_withdrawn_intent_back() {
+    let mut chain = Chain::founded(&[1, 3, 3], 0, "");
+    let removal = chain.intend(0, "--remove v2");
+    chain.back_up(0..1);
+    chain.folder.ok(&Chain::on(0, &format!("withdraw {removal}")));
+    chain.kill(0..1);
+    // Its votes are forgotten with their epoch.
+    chain.propose("--block-transfers 999", 1..3);
+    chain.enact();
+    chain.votes_in(1, 1..3);
+    chain.restore(0..1);
+    chain.reboot(0..1);
+    chain.start(0..1);
+    chain.votes_in(1, chain.all());
+    assert_eq!(chain.folder.ok(&Chain::on(0, "intents")), "None.");
+}
+
+#[test]
 fn a_chain_takes_the_latest_protocol_by_itself_but_not_while_a_quarter_withholds_it() {
     let mut chain = Chain::prepare_with(&[1; 4], 0, &format!("{SHORT_DELAY} --protocol 2"));
     let consent = "sed -i /^withhold_upgrade/d v#/validator.toml";
@@ -101,6 +122,8 @@ fn a_chain_takes_the_latest_protocol_by_itself_but_not_while_a_quarter_withholds
     assert_eq!((&upgrade["gist"], &upgrade["own"]), (&"set protocol 3".into(), &false.into()));
     let withdrawal = format!("withdraw {}", upgrade["id"].as_str().unwrap());
     chain.folder.fails(&Chain::on(0, &withdrawal), &["withhold_upgrade"]);
+    chain.intend(0, "--protocol 3");
+    assert!(chain.folder.ok(&Chain::on(0, &withdrawal)).contains("still counts as ready"));
     eventually("more than the grace", || chain.height(0) > Some(height + 64));
     assert_eq!(chain.status(0)["intents"][0]["stage"], "gathering");
 
@@ -145,4 +168,28 @@ fn a_validator_holds_eight_intents_and_a_restart_waits_while_another_is_silent()
     chain.kill(3..4);
     eventually("its silence", || chain.status(0)["silent"].to_string().contains('3'));
     chain.folder.fails(&format!("await-restart --timeout 1 {}", chain.api()), &["no such moment"]);
+}
+
+#[test]
+fn a_restart_goes_on_waiting_while_the_validator_is_busy_for_a_moment() {
+    let chain = Chain::founded(&[1; 4], 0, "");
+    let (api, asked) = (format!("127.0.0.1:{}", chain.port(0)), AtomicUsize::new(0));
+    let mut status = Value::Null;
+    eventually("it votes", || {
+        status = chain.status(0);
+        status["phase"] == "voting"
+    });
+    (status["silent"], status["heard_stake"]) = (Value::from([3]), 3.into());
+    let fickle = proxy(&api, move |request| {
+        request.contains("/v1/status").then(|| {
+            let mut status = status.clone();
+            match asked.fetch_add(1, Ordering::Relaxed) {
+                0 => {}
+                1 => return (503, String::new()),
+                _ => status["phase"] = "observing".into(),
+            }
+            (200, status.to_string())
+        })
+    });
+    assert!(chain.folder.ok(&format!("await-restart --api {fickle}")).contains("It does not vote"));
 }
