@@ -216,6 +216,7 @@ A page called *attacked* tells of an attempt to break a design, and is listed af
 - [Snapshots that follow what changed](snapshots-that-follow-changes.md): no copy, no lock, anchored pages, and 200 million accounts
 - [Joining 200 million accounts](joining-a-nation.md): loans, a leap in place, and the first snapshot
 - [Closing the books](closing-the-books.md): a snapshot as a file, and why it cannot be renewed
+- [Saved snapshots and the leap in place, attacked](books-attacked.md): auditors beside liars, real loans, and a date in doubt
 - [The flat ledger and its snapshots, attacked](flat-ledger-attacked.md): an independent model of every root, beside 0.3.0 and across the upgrade
 - [Dust: bounding the accounts](dust.md): the least balance
 - [The log: a short sync before each vote](log.md): what a vote waits for
@@ -772,3 +773,4 @@ The first 47 are numbered by their harm, worst first. Those that are still open 
 - [760. An empty disk could not join a chain of 200 million accounts](bugs/bug-760-too-large-to-join.md)
 - [860. The order of a short fan-out cost slots on a full line](bugs/bug-860-the-order-of-a-short-fan-out.md)
 - [861. The start of an overload passed for an accident](bugs/bug-861-an-overload-passes-for-an-accident.md)
+- [850. Python gave a snapshot's date, and not that it was in doubt](bugs/bug-850-books-hide-a-doubtful-date.md)

@@ -15,6 +15,8 @@ use crate::values;
 pub(crate) struct Books {
     height: Height,
     unix_ms: u64,
+    /// The earliest and the latest that this time can be. They differ only while the chain's time is in doubt.
+    time_bounds_ms: (u64, u64),
     root: String,
     accounts: u64,
     supply: u64,
@@ -32,12 +34,21 @@ impl Books {
         let parsed = addresses.iter().map(|it| values::address(it)).collect::<PyResult<Vec<_>>>()?;
         let chain::Books { manifest, accounts, supply, balances } =
             chain::Books::read(File::open(path)?, &parsed, verifier).map_err(exception)?;
-        let (height, unix_ms) = (manifest.header.height, manifest.header.time.unix_ms);
+        let chain::Header { height, time, .. } = manifest.header;
         if height < not_before {
             return Err(not_proven(format!("the snapshot is of a height before {not_before}")));
         }
         let balances = addresses.into_iter().zip(balances).collect();
-        Ok(Self { height, unix_ms, root: manifest.root.to_string(), accounts, supply, balances })
+        let (unix_ms, time_bounds_ms) = (time.unix_ms, time.bounds().into_inner());
+        Ok(Self {
+            height,
+            unix_ms,
+            time_bounds_ms,
+            root: manifest.root.to_string(),
+            accounts,
+            supply,
+            balances,
+        })
     }
 }
 

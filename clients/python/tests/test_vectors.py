@@ -231,5 +231,7 @@ class Snapshots(unittest.TestCase):
                 found = {name: getattr(books, name) for name in ["height", "unix_ms", "root", "accounts"]}
                 found |= {"supply": str(books.supply), "balances": [str(books.balances[it]) for it in addresses]}
                 self.assertEqual(found, case["result"])
+                # Its leader's clock said 1970, so the date is in doubt.
+                self.assertEqual(books.time_bounds_ms, (0, books.unix_ms))
                 with self.assertRaisesRegex(NotProven, "before"):
                     chain.verify_snapshot(path, not_before=books.height + 1)

@@ -74,9 +74,8 @@ impl SaveSnapshot {
             quote(&self.file)
         );
         let root = certificate.manifest.root;
-        out.show(
-            &words,
-            &json!({ "file": name.to_string(), "height": height, "unix_ms": time.unix_ms, "root": root }),
-        )
+        let data = json!({ "file": name.to_string(), "height": height, "unix_ms": time.unix_ms,
+            "earliest_ms": time.bounds().start(), "latest_ms": time.bounds().end(), "root": root });
+        out.show(&words, &data)
     }
 }

@@ -30,7 +30,9 @@ fn the_books_are_saved_from_a_validator_or_a_follower_and_checked_offline() {
     for (file, saved) in saved {
         let books = folder.json(&format!("verify {file} --addresses ours.csv"));
         assert!(
-            ["height", "unix_ms", "root"].iter().all(|it| books[it] == saved[it] && !saved[it].is_null())
+            ["height", "unix_ms", "earliest_ms", "latest_ms", "root"]
+                .iter()
+                .all(|it| books[it] == saved[it] && !saved[it].is_null())
         );
         let balances = [(&bo, "250"), (&nobody, "0"), (&bo, "250")]
             .map(|it| json!({ "address": it.0, "balance": it.1 }));
