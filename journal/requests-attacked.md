@@ -11,7 +11,11 @@ Beside that, payouts to tagged addresses were killed and lost their journals, a 
 
 | nodes | minutes | requests | scans: paid, expired, no outcome | lines paid | refunds and captures | wrong |
 |---|---|---|---|---|---|---|
-| 0.3.0, and one that passes transfers on and calls them expired | 13 | 856 | 2,876, 1,144, 874 | 58,500 | 560 | none |
+| protocol 3, across two changes of a stake and the slot's time | 27 | 1,927 | 7,514, 2,673, 1,236 | 129,000 | 1,231 | none |
+| 0.3.0, and a liar that passes transfers on and calls them expired | 13 | 856 | 2,876, 1,144, 874 | 58,500 | 560 | none |
+| protocol 3 with that liar, after the fixes | 7 | 414 | 1,398, 490, 416 | 27,000 | 246 | none |
+
+A scan can lack an outcome if it is killed, has no funds, or asks only dead nodes or the liar. The record was not searched for other causes.
 
 ## The rest
 
