@@ -16,11 +16,11 @@ A model that wrote none of [the intents](intents.md) attacked them on real proce
 
 It also found bugs [831](bugs/bug-831-slow-restarts-at-once.md), [832](bugs/bug-832-a-busy-moment-ended-the-wait.md) and [833](bugs/bug-833-withdrawn-and-still-ready.md).
 
-The drill's own check called the uneven chain's payments missing. It took a status that timed out for a height of −1, which would explain that, but the data was gone, so that run proves nothing.
+The drill's own check called the uneven chain's payments missing. It took a status that timed out for a height of −1, which would explain that, but the data was gone, so that run proves nothing. With the check mended, a second run skipped none of 390 slots, and all 218 payments were right.
 
 ## What is left
 
 - An intent that cannot be made into a proposal *now* is shown as lapsed, but a later change can revive it, with its meaning unchanged. That was read, and not run.
 - With a third of the stake, `await-restart` found no turn in two minutes. With a long `--downtime` it may never find one, and says so only at its timeout.
 - The stage that keeps a leaver's index from being given away has no test. It takes 2,048 keys.
-- No chain that lacks a header was run, and no fresh seeds of the simulator finished.
+- No chain that lacks a header was run. Only 40 fresh seeds were, from 79,830,000, and they pass.
