@@ -34,7 +34,7 @@ No promise was broken in the table's runs. Three earlier runs were void, for the
 
 ## What stays
 
-- **A restart of all turns a short-lived backlog away.** That is [bug 871](bugs/bug-871-a-restart-turns-a-backlog-away.md).
+- **A few dozen of a large, short-lived backlog expire after a restart of all.** Thousands did, which was [bug 871](bugs/bug-871-a-restart-turns-a-backlog-away.md).
 - **Throughput still does not level off.** In a profile of two validators that said `busy` to 75,000 lines a second, the largest part of that was copying, at a ninth, and writing the JSON about a tenth. So no small change mends it.
   To stop reading a stream during a refusal would. But its client would then have no quick answer, and its lines would expire in the socket. That was not built.
 - **After a restart of all, short lives are noticed a block late.** Only final blocks are sampled, so behind a censor's small block the first honest one held 640, and the next 2,000. A censor whose block has one long-lived transfer should cost a block likewise, by the code. We saw nothing expire for that alone.
