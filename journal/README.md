@@ -758,6 +758,7 @@ The first 47 are numbered by their harm, worst first. Those that are still open 
 - [880. Beside release 0.3.0, upgraded validators resigned though all waited alike](bugs/bug-880-old-peers-passed-for-well-fed.md)
 - [881. A window that was lost could pass for resigned](bugs/bug-881-a-lost-window-passed-for-resigned.md)
 - [882. The lab left a robbed validator stopped, and `shirk` had grown milder](bugs/bug-882-two-of-the-labs-weak-machines.md)
+- [883. With `skip_ahead` off, each resignation cost a timeout](bugs/bug-883-resigning-without-skipping-ahead.md)
 - [700. Unchecked slices of a rival held up the notarized block](bugs/bug-700-a-rival-holds-up-the-fetch.md)
 - [701. One peer's flood passed for a slow machine](bugs/bug-701-a-flood-passes-for-a-backlog.md)
 - [702. Those who came back could not gain on the chain](bugs/bug-702-too-small-a-share-to-gain.md)

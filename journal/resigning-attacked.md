@@ -1,7 +1,7 @@
 # Resigning and the nearest quorum, attacked
 
 A model that wrote none of it attacked [resigning](resigning.md) and [the nearest quorum](nearest-quorum.md) for half an hour. It found no wrong answer, loss, fork or crash.
-It mended bugs [880](bugs/bug-880-old-peers-passed-for-well-fed.md), [881](bugs/bug-881-a-lost-window-passed-for-resigned.md) and [882](bugs/bug-882-two-of-the-labs-weak-machines.md), and saw the tests of 720 and 721 fail without their fixes.
+It mended bugs [880](bugs/bug-880-old-peers-passed-for-well-fed.md), [881](bugs/bug-881-a-lost-window-passed-for-resigned.md), [882](bugs/bug-882-two-of-the-labs-weak-machines.md) and [883](bugs/bug-883-resigning-without-skipping-ahead.md), and saw the tests of 720 and 721 fail without their fixes.
 
 ## On real processes
 

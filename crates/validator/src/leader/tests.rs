@@ -66,7 +66,9 @@ fn a_starved_leader_resigns_the_next_window_only_while_that_costs_no_time() {
     let mut bench = Bench::of(test, me);
     let ours = Leader::new(&bench.cx, &bench.committee, 1, &Recovered::default());
     assert_eq!(ours.window_to_resign(&bench.cx, view!(bench), SHAPE), None);
-    bench.cx.starvation.is_starved = true;
+    (bench.cx.starvation.is_starved, bench.cx.tuning.skip_ahead) = (true, false);
+    assert_eq!(ours.window_to_resign(&bench.cx, view!(bench), SHAPE), None, "all would wait for a timeout");
+    bench.cx.tuning.skip_ahead = true;
     let resigns = [1, 2, 3].map(|slot| {
         bench.certify(Claim::Notar(BlockId { slot, hash: Hash::ZERO }));
         ours.window_to_resign(&bench.cx, view!(bench), SHAPE)
