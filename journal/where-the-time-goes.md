@@ -168,3 +168,47 @@ These questions were written beforehand. One machine has no stolen time of its o
 1. Does a starved host show itself before the load comes, and do resigning and the new flow control end the runs with a p99 of seconds? Three seeds run in turn with 0.3.0.
 2. Do slots of 200 ms pay now, and are 84,000 a second carried?
 3. What do 16 validators, one to a machine, take at 200 and 400 ms? What can 30 carry?
+
+The build is `03c4b7f7`, before the testers' fixes, and before pieces went to the nearest quorum first only among over 128. [The runs](../reports/150-uneven) came in this order, five validators to a machine and a million accounts unless a row says otherwise. All were paid, and no answer was wrong. A star marks a late generator.
+
+| run | stolen: median; ninth tenth | p50 / p99 | windows resigned; given up; in all | trailed | cores | datagrams a transfer |
+|---|---|---|---|---|---|---|
+| **seed 3101, 30 s** | 12; 36% | **637 / 971** | 3; 0; 22 | 10 | 0.62 | 0.109 |
+| on 0.3.0 | 14; 34% | 1,066 / 6,128 | | | 0.64 | 0.160 |
+| **3102** | 9; 24% | **606 / 903** | 8; 0; 27 | 4 | 0.57 | 0.108 |
+| on 0.3.0 | 13; 34% | 711 / 1,619 | | | 0.61 | 0.134 |
+| **3103** | 12; 33% | **645 / 1,127** | 4; 0; 23 | 6 | 0.58 | 0.110 |
+| on 0.3.0 | 17; 32% | 732 / 2,556 | | | 0.63 | 0.142 |
+| 3101 at 200 ms, 24 s | 12; 29% | 590 / 1,071 | 4; 0; 33 | 6 | 0.65 | 0.121 |
+| 84,000/s with blocks of 45,000: 65,267 were carried | 10; 33% | 2,560 / 10,509\* | 9; 2; 22 | 66 | 0.81 | 0.119 |
+| 30 validators at 200 ms: 100,000; 150,000; 200,000; 300,000/s | 13; 35% | p99 685; 733; 2,083; 6,002\* | 3; 3; 33 | 1 | 1.2 to 2.1 | 0.107 |
+| 16 at 200 ms | 6; 16% | 413 / 693 | 0; 0; 25 | 0 | 0.65 | 0.107 |
+| 16 at 400 ms | 3; 22% | 536 / 802 | 0; 0; 13 | 0 | 0.62 | 0.100 |
+
+**No run of this build at 48,000/s had a p99 of seconds, and no window was lost but by resigning.** Above, eight of twelve such runs of the earlier build and its variants had a p99 over 1,127. The changes were not tried apart here, and 0.3.0's runs had more time stolen. Whether an idle host shows its theft was not isolated.
+
+| the worst seed, 3103 | the limit | half | nine tenths | the last | the long tail |
+|---|---|---|---|---|---|
+| **A transfer's wait,** typical and at the p99 | **450; 730** | **645** | | **1,127** | |
+| From a typical block's close: it is held | about 108 | 114 | 163 | 206 | 43 |
+| it is checked and executed | 2 more | 141 | 207 | 301 | 94 |
+| the vote is synced and sent | | 146 | 214 | 312 | 98 |
+| it is final | 180; 295 at the p99 | 294 | 329 | 390 | 61 |
+
+| what a validator did from the close to finality | the first nine tenths | the last tenth |
+|---|---|---|
+| waited for pieces | 120 (40%) | 138 |
+| computed: checking and executing, with the wait for a core | 32 (11%) | 57 |
+| synced, waited for the witnesses and signed | 7 (2%) | 11 |
+| waited for votes | 142 (47%) | 106 |
+| threads that could have run, and had no core | 0.84 | 1.53 |
+| its machine: busy; stolen | 61; 13% | 78; 36% |
+
+The typical wait is 1.4 times the limit, and the p99 1.5 times. The last were last for their slower machines. That run's tail is one leader that closed blocks of 8,972 and 12,773 where 19,200 had come.
+
+**What stands in the way now:**
+
+1. **A leader that turns slow in its turn,** with only a quarter to spare. That one cost three seconds with a p99 of 1.1 to 1.6 s.
+2. **The processor, at 84,000/s.** Five validators and their tunnel kept the machines 77% busy, and those dropped 1,400 datagrams a second. Checking signatures is the largest part, at 0.23 of 0.62 cores.
+3. **Short slots gain 50 ms in the median, and lose 100 in the p99.** A change of leader has [no sound shortcut](change-of-leader.md), and [the commit vote](commit-vote.md) breaks the two seconds.
+4. **1,200 have not run this build.** There the fan-outs are eight times as long.

@@ -140,14 +140,21 @@ class Count {
  * Checks every byte of a saved snapshot, offline, and gives the supply and the balances of `addresses` at its one height.
  * `file` may come in chunks, as from `createReadStream`. It is up to you to see that the date is the right one.
  */
-export async function verifySnapshot(
+export const verifySnapshot = (
   chain: Chain,
   file: Uint8Array | Chunks,
   addresses: Iterable<string> = [],
   signal?: AbortSignal,
+): Promise<Books> => readBooks(checkChain(chain), file, addresses, signal);
+
+async function readBooks(
+  chain: Chain,
+  file: Uint8Array | Chunks,
+  addresses: Iterable<string>,
+  signal?: AbortSignal,
 ): Promise<Books> {
   checkSignal(signal);
-  const [verifier, reader, count] = [offline(checkChain(chain)), new Reader(file), new Count()];
+  const [verifier, reader, count] = [offline(chain), new Reader(file), new Count()];
   const keys = await inTurns(readKeys(addresses), signal);
   for (const key of keys.values()) count.want(key);
   try {
