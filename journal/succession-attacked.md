@@ -15,6 +15,8 @@ It recorded every block that any node called final, and replayed each chain afte
 | `succeed --hash` killed 50 times; damaged and re-saved testaments; `export` of a follower | Clear refusals, and the same balances. **Bug [841](bugs/bug-841-an-exports-proof.md)** |
 | Three power cuts of all, with anchors on the data's disk; a standby that the chain needs | They moved in about 2 s with no operator, and the standby voted in 1.5 s. Another serial waited for `confirm`, and restored files did not vote |
 
+Thirty further kills ran. After one, a replay found 5,910 of 6,000 lines that had receipts. That node was probably a block behind, but its data had been deleted, so **that count is unexplained.** A repeat found all 6,000.
+
 A power cut was a kill with a new boot id, so no unsynced write was lost. No validator lied.
 
 **The deletion of the first release's anchors** was read too. For a tagged mark the old code took nothing over, and retired it under the same conditions as `former.rs` does. An anchor of 0.3.0 that a move to the disk had retired vouched for no old folder. The planted bug that skips that retirement had gone with it, and is back.
