@@ -74,3 +74,14 @@ Of 1,600 fresh seeds under protocol 3, none failed for safety. Seven of the 600 
 | 4003770030 | an honest leader is skipped | that range is new |
 
 Of the 300 seeds from 3003770000, four failed on `b6936e42` and three do now. None has been traced.
+
+## A second reading, after resigning, intents and the succession
+
+A model that wrote none of it read the testers' changes to tests and promises. We restored the bounds of the scenarios `starved` and `robbed-alike`, the costs in `sound_report`, the exported line of a frozen account, and a sentence of D792. **These are still looser, or have a gap:**
+
+- The simulator's oracle excuses a starved leader's late resignation, which B14 does not. It should require `is_timely`.
+- `a_flood_of_short_lived_…` stops at seed 13, its expected failure, so eleven seeds never run.
+- The judge of `books` takes a crash of `verify` for a refusal, and does not judge a height above the tip.
+- A payment that sets up the guardian's second test is retried on any failure.
+
+It found these promises weaker than in 0.3.0: B5, B14, D11, D34, D83, D119, D224, D229, D265, D269 and D292. D84, D158, D376 and D377 are withdrawn.

@@ -74,7 +74,7 @@ fn a_proposal_names_a_guardian_whose_freeze_outlasts_a_restart() {
     assert_eq!(chain.folder.json(&Chain::on(0, "export out.csv"))["frozen"], 1);
     let (folder, file) = (&chain.folder, chain.folder.read("out.csv"));
     assert!(
-        file.lines().any(|it| it.starts_with('#') && it.contains(&shop) && it.contains("frozen")),
+        file.lines().any(|it| it.starts_with(&format!("# {shop},")) && it.ends_with(" # frozen")),
         "{file}"
     );
     folder.ok("genesis --name anew --balances out.csv --out anew 0.json=1");

@@ -87,13 +87,8 @@ fn sound_report(out: &Path) -> Value {
         assert_eq!(promise.unwrap()["verdict"], "held", "{name}: {}", report["violations"]);
     }
     assert!(report["final"].as_u64() > Some(0) && report["split_transfers"].is_u64());
-    assert!(report["disk_mb_max"].as_f64() > Some(0.0));
-    // These are divided by what became final while the load lasted, which may be nothing on a busy machine.
-    let paid_under_load =
-        |second: &Value| ["offered", "final"].iter().all(|&it| second[it].as_u64() > Some(0));
-    let is_measured = report["seconds"].as_array().unwrap().iter().any(paid_under_load);
-    for key in ["received_bytes_per_transfer", "received_datagrams_per_transfer"] {
-        assert!(report[key].as_f64().map_or(!is_measured, |it| it > 0.0), "{key}");
+    for key in ["received_bytes_per_transfer", "received_datagrams_per_transfer", "disk_mb_max"] {
+        assert!(report[key].as_f64() > Some(0.0), "{key}");
     }
     report
 }
