@@ -212,3 +212,12 @@ The typical wait is 1.4 times the limit, and the p99 1.5 times. The last were la
 2. **The processor, at 84,000/s.** Five validators and their tunnel kept the machines 77% busy, and those dropped 1,400 datagrams a second. Checking signatures is the largest part, at 0.23 of 0.62 cores.
 3. **Short slots gain 50 ms in the median, and lose 100 in the p99.** A change of leader has [no sound shortcut](change-of-leader.md), and [the commit vote](commit-vote.md) breaks the two seconds.
 4. **1,200 have not run this build.** There the fan-outs are eight times as long.
+
+## The last runs among 1,200
+
+These questions were written beforehand. No build with resigning, one ramp or the nearest quorum first has run among more than 150, and one machine cannot carry this load among more than about 30.
+
+1. Do those three hold where the fan-outs are eight times as long, with 0.3.0 on the same hosts? A short first start asks this while a fault can still be mended.
+2. Do blocks of 48,000 shorten the tail, by clearing a slow leader's backlog sooner?
+3. Is a fifth that dies back within 20 s, now that catching up has its larger share?
+4. What does the release itself take, on three seeds, and at 200 ms? What do a hundred carry, one to a machine?
