@@ -30,3 +30,7 @@ queue that drains 60,000 datagrams a second, 48,000/s for 6 s, seed 21:
 
 One is no worse, and is less code. In a small committee a relay's pieces lie together either way. In both runs about half the votes waited for the slow rule, because the witnesses' words,
 which all leave at once, were dropped with the closing pieces. That is the first thing to try against a control on such machines.
+
+## Details of the design as built
+
+The leader goes by the largest loss that a quarter of the stake reports. On a congested link more pieces would add to the loss, so there two leaders' blocks must both show it.

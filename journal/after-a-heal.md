@@ -67,3 +67,7 @@ It now fetches 32, which is all that a validator can lack and still serve. In re
 | 32 | 2,175, 1,748, 1,892, 1,970 |
 
 **So that scenario is still on the edge.** The rest is the [share of those who catch up](catching-up.md), which begins at a sixteenth however light the load. One forecast each of `forecast-shared-return` had the same p99 with both.
+
+## Details of the design as built
+
+A window after five that have only skip certificates must have one too, because nobody honest skips that far ahead of its ready window. So a validator that was cut off can vote to skip it before it has found that parent.

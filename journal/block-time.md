@@ -31,3 +31,8 @@ the real validator: with every clock jumping by a day or to the ends of its rang
 
 **What it cost elsewhere.** The store's row for a height no longer fitted 128 bytes. New fields in the genesis changed every chain's id and so its leaders, and two tests turned out to rely on who leads without saying so.
 They now choose their chain by it. Liars that seal what they really sent had to learn the rule too, or their seals would have named no block, and their attacks would have gone blunt.
+
+## Details of the design as built
+
+It believes one at once if that brings it forward to the chain's time, or undoes a jump that the chain never agreed with, or if it has not agreed with the chain since it started.
+It begins anew when the kernel first calls the clock synchronized, which with chrony takes `rtcsync`. Until then, in the ten minutes after a boot, it believes a jump ahead at once, and a return from it within two minutes.

@@ -33,3 +33,9 @@ What does matter there is room. A first block that is open for 380 ms overflows 
 
 A leader could try its first block on the likely parent, halve what succeeds, and close with a slice that stands alone if the parent turned out another. No format would change.
 But it has that parent only from the middle of its slot, and must try all earlier slices again on it, just when it is busiest. That is an eighth of all transfers, and about 4% of the datagrams. We left it.
+
+## Details of the design as built
+
+The next leader begins when the last block of the window before is **due**, a slot after the block before that closed. Forwarders turn to it at the same moment.
+It can begin [without its parent](../docs/design/distribution.md#from-slices-to-a-block).
+Each later deadline follows from the one before, so lateness does not add up. A leader closes its blocks at once when waiting gains nothing, as after a skipped window.

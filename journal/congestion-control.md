@@ -112,3 +112,7 @@ One full line looks just like a liar, so each mend cost small committees somethi
 - Relays that withhold their echoes cut each leader's own blocks once, until they are its worst fifth. On lossy links, forged gaps hold blocks down. Among 1,200, a leader takes a moment's loss for congestion.
 - A deep queue outside the process, with no loss, shows only in the leader's echoes, and so not among more than 128 validators.
 - Machines whose fixed traffic is too much ([22](bugs/bug-22-pestered.md) and [24](bugs/bug-24-stall-feeds-itself.md)) gain nothing from smaller blocks.
+
+## Details of the design as built
+
+A validator that hears under 60% of the stake, or whose disk has hung for 10 s, reports nothing, because no smaller block would get its vote.

@@ -65,3 +65,7 @@ that are compared are then 60 s apart, not 15, so a steady leak fails at a quart
 
 **Not fixed.** A follower of blocks gets one stream's share, which among 8,000 busy streams is too little. A crowd with funds earns
 credit like anyone else. Answers that a client does not read wait in the kernel, up to a socket's send buffer each, for 20 s.
+
+## Details of the design as built
+
+When all connections are taken, a newcomer closes 64: first those without credit of the address that holds most, while that has over 128, and then silent or young ones.

@@ -58,3 +58,7 @@ and the formula that spread it over the slot is gone. At 1.2, `ambush` lost 14 t
 A validator that has all of a block's slices does not fetch it. A last slice could name account numbers of a height that never comes, and so count as arrived for ever: a slot of 2.5 s, and honest leaders
 skipped. Calling every such slice absent was the obvious mend. But then a validator that is a few blocks behind would fetch what it already has, just when it is short of time. So slices count as arrived while
 they wait for their parent, which a fetched copy would too, or for our own workers, and for nothing else.
+
+## Details of the design as built
+
+A leader tries transfers only on certified blocks, because the leader before could show it an uncertified one in which all that it has censored is paid.

@@ -71,3 +71,7 @@ One run each, in a debug build on a crowded machine.
 - Stake that answers but never stores is not silent. Over a fifth of that still stops all dropping.
 - Adoption adds up to half to the shares of eight volumes before the first of them is dropped.
 - The status does not say who is excused.
+
+## Details of the design as built
+
+Each validator judges silence by itself, and safety does not need them to agree.

@@ -53,3 +53,7 @@ A fixed limit at each validator cannot bound the chain's backlog: one that suits
 leaders report congestion, each validator holds three times what a block has lately taken from it.
 
 The leader's queue is fair between senders, so under overload the heaviest senders wait longest: up to 20 s in these runs.
+
+## Details of the design as built
+
+A datagram fills for up to 60 ms while no block is about to close. A leader passes on what just misses its window, and a forwarder sends again whatever the blocks leave out.

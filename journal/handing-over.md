@@ -99,3 +99,9 @@ Each seed that failed was replayed after its mend, and passed. The fourteen plan
 - A validator that sleeps through a change which its build cannot even decode takes the proof for a forgery, and waits without the message to upgrade.
 - Nothing warns those who approve a proposal that an earlier hand-over is unfinished. Its leavers are then held until the later one ends.
 - Each change makes every validator read all its labels three times, at 800 a second: 25 minutes each time for a year of history. That and the copying rate have not been measured on real disks.
+
+## Details of the design as built
+
+Once a change is final, members copy their new shares from the former holders, or remake them for as long as no copy comes. Only those who have done so count towards dropping.
+
+Leavers' keys may leak. If only a former committee vouches for a volume, [hashes must tie its headers](../docs/design/epochs.md#retired-committees), and nobody copies it or believes its index: members check its blocks and code it again, until a fifth can vouch for it.

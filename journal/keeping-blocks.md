@@ -74,3 +74,10 @@ All four then lost one volume. After `restore` at that one, all four were whole 
 
 On four cores of a busy machine, 0.1.0 passed two runs of three. This code passed none of four: one had a slot of 2,269 ms, and in three the generator was too late to count.
 On twenty cores, with the later speed changes, it passed its one run, with 809 ms for the slowest slot and all 209,930 transfers final. Its twelve validators used 2.8 cores there.
+
+## Details of the design as built
+
+A roll call first shows that enough shares exist. In the **audit** that follows, each holder checks all its cells of the volume against the root, and its answer counts for a minute at most. A holder reads up to 64 MB/s for this, and askers take turns by stake. If blocks cannot go for 16 s, the status says how much of the stake has shown its shares.
+
+The store drops blocks only when [the archive](../docs/design/archive.md) tells it to. A read below the first whole block then gives the error `Pruned`, and so does a look-up by id that finds nothing. So no caller can take a dropped block for one that lacks a transfer.
+The room comes back a file at a time, two or three checkpoints later. With under 4 GiB free, those come a replay window apart.

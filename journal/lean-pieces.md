@@ -57,3 +57,7 @@ allowances come to about 32,000, or five. Most of that is the honest worst case 
 Drawing each slice by what relays are owed was the first idea, and was dropped on paper: debts that nobody pays grow, which gives many
 tiny stakes more than their share. Ordering relays by how many slices they are from their next run does not. A relay's count being within
 its allowance is tested, not proven. The two fifths are of the weight, which under a cap is not the stake.
+
+## Details of the design as built
+
+Forging a piece takes 2¹²⁸ hashes. A leader can find two sets of pieces under one root with 2⁶⁴, but that is only equivocation without evidence, because a block's hash is not shortened. It cannot get a relay blamed.

@@ -69,3 +69,11 @@ Neither systemd nor a container was run.
 
 A key that votes under another `/run/tidewater`, and [comes back](bugs/bug-01-restored-disks.md#what-stays-open-a-key-that-comes-back) to the folder and the anchor that it left. That is another machine, a container with a folder of its own, or a folder that root has swapped while the validator was down.
 A downgrade whose anchor is then cleared away is the same. And to delete the anchor of a validator that is stopped or frozen is a reboot, after which a false `init` is taken.
+
+## Details of the design as built
+
+- Only the folder's owner and root may write there.
+- A validator needs the lock on that file, and checks before every signature that the file is still in its place. If not, it takes a new one, or stops.
+- The anchor is sealed to that very file and to the machine's boot, so a copy vouches for nothing.
+- [The name of an empty folder](the-anchors-tally.md) beside it repeats what it says, so one that `cp` or `rsync` has put back vouches for nothing either.
+- The data folder notes where its anchor is. A start with another anchor first withdraws the noted one.

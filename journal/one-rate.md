@@ -195,3 +195,7 @@ That overload's run ended before its clients' backlog did. A second had 10 s of 
 - **[Repair that follows the capacity](patches/repair-follows-capacity.patch).** After a block that overloaded the shared line, validators offered it three times its rate in repair, for three seconds. Holding each server to two blocks a slot changed little: 9 of 16 runs skipped slots, against 7. The askers' retries are the next suspect.
 - **Twenty points of loss with no spare pieces, in place of ten,** changed nothing among 30 on machines of 6,500 datagrams a second, on one seed. A third of the slots are skipped there, as before.
 - The other rows under "Under overload" in the known issues were not tried.
+
+## Details of the design as built
+
+**For 12 blocks after a stall or a restart** [the ramp](../crates/validator/src/flow/ramp.rs) has 250 in place of 24,000. If it was no overload, and most transfers have under 24 blocks to live, 2,000 pass both it and the window, and forwarders get credit for a whole block. A window that is lost to congestion ends that.

@@ -42,3 +42,8 @@ The p99 in ms of forecasts among 40 for 180 s, at 300/s with a fifth crashed and
 | `withholding` | 2,044 → 1,847 | 2,254 → 2,505 |
 | `mix` | 1,693 → 1,681 | 1,893 → 1,933 |
 | `censor` | 3,354 → 3,397 | 5,003 → 4,973 |
+
+## Details of the design as built
+
+**A pre-vote comes first,** because a window that only 20% to 40% has voted to skip is neither skipped nor promptly final. A validator signs that it suspects a leader that is absent, or has equivocated since the last notarized window. That binds nobody and is not logged.
+Whoever holds an aggregate of 60% of [those](pre-vote.md) votes to skip, as does one that sees over 40% do so, or a fifth if it suspects the leader.

@@ -22,3 +22,10 @@ A sound way is to batch: a round's nonce is the Merkle root of the waiting chall
 That is a new link message and a new proof, for a sender whom one fee and the least balance would serve as well. Not built, so on a large chain an empty sender ends `undecided`.
 
 **Cost.** Where the barriers fall short, a run that ends with unpaid lines spends up to three fees, and says so first. Liars can make it spend those. With an empty sender, or the issuer, such a run ends `undecided` where it said `unpaid`, and so it does at nodes of 0.3.0.
+
+## Details of the design as built
+
+A transfer that is still on its way does no harm. A payout's transfers expire at fixed heights, the genesis's replay window apart, so every run of an id signs the same transfer, which the chain takes once.
+At each such height a run pauses for about 7 s, and searches the blocks before it. If the slot has become longer than the genesis's, it also waits until the next such height is within the replay window: up to 102 s more if the slot has doubled. A line is called `unpaid` only then, so a run that lacks funds or stays declined waits, usually for one to three minutes.
+Lying nodes could be hiding later blocks, so validators with 60% of the stake must then [sign a random challenge](../docs/reference/api.md#up-to-date-reads). If `--api` names too few, the sender pays itself 1 instead, for one fee a try.
+If it cannot, or the last block's date is over about 3 s from your clock, the line stays `undecided`.

@@ -31,3 +31,7 @@ claims two slots, and counts once our own verified pool has reached them. A liar
   return (805de11). We had meant it to say "ready" early, but then a window just before the fence would wait for a timeout.
 
 **Left open.** Peers could also say how far they have voted, which would usually shorten the fence to five or six windows.
+
+## Details of the design as built
+
+It also waits for all other peers, for a sixteenth of the time since it last voted on this machine, and at most 2.2 s.

@@ -63,3 +63,18 @@ Clients never show a node's own text, which is why its good advice came out as "
 
 A Kubernetes Secret is root's, read-only, and reaches the process through its group. Allowing every key that our group can read would pass one that a person left open to a shared group such as `users`.
 So only that shape passes: root's, mode 440, and one of our groups.
+
+## Why each doubtful cell is refused
+
+| in the file | why | what to do |
+|---|---|---|
+| On a chain with a currency, a bare amount beside a currency or under a title with one, as in `1200,USD` | It may be dollars or cents. | Write `1200.00 USD` in the amount's cell. If it is in the smallest unit, remove the currency. |
+| A column with `currency` in its heading that does not have the chain's code | The row is of other money. | Remove the row. |
+| `1,000`, `12,50` or `250,50 EUR` between commas | It may be one amount or two cells. | Write no separators. If they are two cells, put quotation marks around the amount, or make it the last column. |
+| A heading such as `Payment reference`, and no `reference` | References are public, and the receiver may need them. | Rename the column. |
+| For `pay`, a number under a heading with `tag` | The payment would lack that [tag](../docs/guide/requests.md#addresses-with-a-tag). | Put it in the address, or rename the column. |
+| A reference such as `#N/A`, `2.02701E+11` or `="00123"` | A spreadsheet has likely ruined it. | Save the column as text. If it is meant so, put an apostrophe before it. |
+| A quoted cell with both an address and a line break | A quotation mark is not closed, and joins two rows. | Remove the mark, or double it. |
+| More or fewer cells than the header has, where that may move the amount or the address | Another column would be read. | Quote any cell with a comma, and fill the row. |
+| A comment that names other columns than `address,amount,reference` | It may be the header. | Remove the `#`. |
+| For `watch`, a heading such as `Deposit address`, with addresses in several columns | The others may be strangers'. | Name one `address`. |

@@ -23,3 +23,8 @@ The threshold is 20% of the stake, the least that includes an honest peer. It is
 - **One that has voted never exits.** It may be the rightful one, back from a pause, and the chain may need it when the other goes.
 - **The verdict is not written to disk.** A supervisor that ignores the status restarts the copy, which exits again while the other runs. A note would also keep out the rightful one that lost a race, and need a command to clear it.
 - **A copy that starts while the first is down or cut off** hears what a moved validator hears. So the guide's move now disables the unit and deletes the key.
+
+## Details of the design as built
+
+A copy of the key may have taken its place, and passed a fence. So a validator whose highest certificate jumps by six windows asks its peers for any vote of its key in the gap, and is catching up until 60% has answered, or for 2.2 s.
+Such a vote, in an answer or a certificate, ends its voting until a new fence. It also voids a fence that is still awaited.

@@ -43,3 +43,7 @@ So liars with 19% count for at most 24%, and a very small validator beside one f
 ## A late pong counts once
 
 Four keys could keep a queue from ending by repeating late pongs. A peer now counts as late only once in each poll, which needs no new state. Many keys can still put the end off, by a pong each.
+
+## Details of the design as built
+
+Probes of silent addresses are rationed to fit the kernel's table of neighbours, and [a slow path](bugs/bug-432-slow-path-fills-the-socket.md) gets only half of the send buffer.

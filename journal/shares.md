@@ -67,3 +67,8 @@ The junk still costs everyone a slot, as the p50 shows. Turns do not help in a b
 An honest overload fares as before, in `forecast`: at 90,000 a second on 40 validators, p99 was 21.6 s before and 22.1 s after.
 But a leader now refuses, unchecked, what its full queue used to drop after the check. So 400,000 transfers counted as
 lost and were sent again, against 4,500.
+
+## Details of the design as built
+
+Remaking a lost share takes its whole volume, so idle peers also make shares for the one that lacks them. Each validator remakes in its own random order, so that not all lack the same volumes.
+Meanwhile it is

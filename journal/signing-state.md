@@ -99,3 +99,8 @@ One run each, on three cores. B5 held in `reboots`, and broke in these. None is 
 | `pauses` | 4.84 s | After its pause of 45 s, a validator spent 2.8 s executing and voting on about 45 old slots, in order, presumably from datagrams that had queued for it. Only then did it see a current certificate. The snapshot took 1.4 s more, and the last blocks 0.7 s |
 
 For `pauses`, the lead is to drop what has waited in the socket for longer than a stall, so that the newest certificate is seen first.
+
+## Details of the design as built
+
+That file is not believed after a reboot, or if the key may have run without it. The log then bounds where the witness can have attested, because it never goes beyond the first window that its synced votes and skip certificates leave open.
+It attests again from the window after that, and votes to skip those before. It never attests further ahead than it may vote, so one that has waited for its fence attests from there on.

@@ -56,3 +56,7 @@ Among 16, distribution is on its wires already. Checking, and the wait for attes
 **A small last slice did not pay.** [The patch](patches/small-last-slice.patch) sends the open slice 12 ms before the close, so that the last is quick to code, check and execute. In forecasts of three seeds it gained 2 to 3 ms of p50 and of p99.
 On real processes half of the validators had a block final 6 ms sooner, and the wait did not move. Among 1,200 it would add a doubled slice to each slot, where datagrams run out first.
 Not tried: to split the check of a block's last full slice, which is one job of about 1,450 signatures, among the workers.
+
+## Details of the design as built
+
+A block may hold any `expires` that an earlier block could, so a window that shrinks strands no transfer, and a proof of expiry has no gap. A reader who lacks a new window lacks the committee id too, and can check no such proof.

@@ -169,3 +169,7 @@ The machine was shared, so these times are provisional, and in all but the last 
 - **As built it took 792 / 1,805,** with no violation. All seven trailed within 2.5 s. The first four seconds had a p99 of 1,900 to 2,300, behind a slow first leader, and each later one 950 to 1,130.
 
 **Still open:** the p99 of 1,400 where a slow leader meets the start, or leaders die in their turns; `bench-region` and `bench-ordinary-day`, which have not been run; anything among more than 40 validators; and a liar who floods a victim's inbox while it withholds its own window, which can make it trail for 2 s.
+
+## Details of the design as built
+
+A block is **late** at a validator if it is notarized while that validator is far from done with it. This counts if its own inbox or workers explain it. On a line that is not congested, so do lossy links, or the late blocks of several leaders. Whoever a certificate waits for is never late.

@@ -105,3 +105,7 @@ A follower has only HTTP. There a request is dear and a megabyte is cheap, so it
 - The hashing sorts afresh and reads every address from memory at random. The last snapshot's order could be merged with the new accounts instead.
 - Snapshots are in memory only. After a restart of all there is none until the next, and one who is far behind meanwhile takes the archive's way.
 - The simulator's accounts fit one page, and its trees have two tiers. Only the crate's tests and real runs have more.
+
+## Details of the design as built
+
+Such a signature can contradict nothing, and is not logged. But it waits until the blocks up to there are synced, for peers give up theirs when they sync from the snapshot.

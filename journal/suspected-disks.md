@@ -36,3 +36,9 @@ No slot took over 2 s. But on the thin lines some old blocks were `busy` or `una
 
 **The attempt** served an eighth from the first sign of a queue. That spared the chain, and not the readers. But jitter looks like a queue, and so do a remaker's own bursts. So it could slow remaking on good lines,
 and [that pace decides whether blocks are lost](bugs/bug-03-disks-in-turn.md). We did not measure that, and did not keep it. `old_blocks_give_way_at_the_first_sign_of_a_queue` is expected to fail, and passes with the attempt.
+
+## Details of the design as built
+
+A disk that is away for a moment fails a read just as a bad sector does, so a failed read never costs the bytes. A start retries for 10 s, and then does without the page, but cuts off only a tail that the anchor shows was never synced.
+Until its next fence, it keeps its earlier checkpoints and all of the log.
+If the end of the log is unreadable, the log goes on 4 MiB further, at a frame of kind 3, and does not vouch for our votes until that end can be read. In these cases the start fails, because it could go on only by giving up what may be sound:

@@ -52,3 +52,15 @@ The older model in `fence.rs` never let a validator pass its fence, for it worke
 
 Nothing of the list that stood here. [The commands and the node](changing-the-committee.md), [the readers](readers-across-epochs.md), and [the archive, the validator's rest and the checks](handing-over.md) followed,
 and each of those pages says what it left. Seed 3,000,254 now passes.
+
+## Details of the design as built
+
+## In a validator
+
+- **An [intent](../docs/guide/intents.md)** is [told to every member](../crates/validator/src/boundary/intents.rs) unsigned, 20 a second. A validator signs only once it hears what `enact` would require, and sends that to one member a window, who sums. Readiness for a protocol is an intent too.
+- **A proposal** [spreads by gossip](../crates/validator/src/boundary/mod.rs). A reconfiguration block holds only the change's hash, and a validator logs the change before it votes.
+- **A boundary block that only a suffix block has made final** is committed with the next epoch's first final block, so no receipt holds a suffix block.
+- **A validator that is behind** is sent the later changes. A snapshot names the latest, so nobody syncs past one unawares. Nor does [a start](../docs/design/storage.md#faults) take a block whose change it lacks.
+
+One that syncs past a boundary goes by [a lower bound](bugs/bug-205-sleeper-loses-its-log.md) on that slot, and [so does one with an unconfirmed log](bugs/bug-207-fence-beyond-the-boundary.md).
+A fence beyond it is [**lasting**](bugs/bug-223-reboot-near-a-change.md) if its answers show that the earlier self stopped a window before the boundary block had votes. The validator then votes from the new epoch's first slot, whatever its disk is.

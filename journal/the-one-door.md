@@ -45,3 +45,16 @@ In a fifth of them the new committee needs the sleeper. [Aimed attacks](../testi
 - A validator that does not know of the retirement is [misled as before](bugs/bug-219-retired-keys-mislead-a-validator.md), and keeps what it has committed.
 - A volume that only retired keys vouch for is handed over only once every header above it has come, unless the newcomer's tree of history has its hash. So one that is lost for good holds up those below it, until it is restored. The leavers are not released meanwhile.
 - Blocks that a sleeper ties by hashes may be committed before their own certificates come. They are then proven through a descendant.
+
+## Details of the design as built
+
+- **Its machine remembers** the epochs in a file beside the anchor, which outlasts the disk. Its data folder does too, which outlasts a reboot.
+- **Its sources** are all asked at each start, now and then, and after an activation delay with no final block. One honest answer is enough, and a start waits up to nine slots for it. It stops if two prove different changes, unless its log has passed that change.
+- **A trusted hash** in its config decides between them. Sources or peers bring the changes up to it, and no others are taken. Its epoch counts as begun, unless members with 60% of that epoch's stake say that they are still in an earlier one.
+
+| a retired committee's | passes only by |
+|---|---|
+| block, [live or repaired](../crates/validator/src/door.rs) | parent hashes, from a later committee's block or from the boundary block. One who lacks more than a snapshot's interval syncs from a snapshot instead. |
+| end of its epoch, or snapshot | the same from 20% of the present stake, which includes an honest member. So a sleeper gets in even if the new committee can make no block without it. |
+| [volume or remnant](../crates/archive/src/library/ties.rs) | that word too, or the parent hash in the block above |
+| [restored block](../crates/archive/src/ties.rs), or file in `shares/` | the parent hash in the block above, or the tree of history |

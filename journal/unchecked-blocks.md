@@ -60,3 +60,7 @@ was needed](follower-attacked.md#starving-the-checkers). So checks now give way 
 - We raised the wait that counts as behind from 100 ms to a slot for all, and left the checks of skipped slots in the queue. A chain whose machines were all too slow then skipped a third of its honest slots, where it had
   skipped 6%. [An attack](unchecked-blocks-attacked.md) found both, and a hole in the log that was older than this change.
 - A slow *leader* is still slow. It must check all that it proposes, and its window leaves a backlog that takes seconds to drain.
+
+## Details of the design as built
+
+Only a valid block's record goes to the log, because a restart checks no signature again.

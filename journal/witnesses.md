@@ -33,3 +33,10 @@ difference is its near relays, which a witness's word cannot use.
 **A wrong guess.** The next leader began when it had voted for the block before. With witnesses that is later than it need be, so it now begins when it has executed that block.
 
 [Later](small-messages.md) the panel shrank to 208 seats.
+
+## Details of the design as built
+
+### Bad signatures
+
+An attestation that comes from the witness itself counts whatever its signature, because the link proves who sent it. Finding many bad signatures in an aggregate is slow.
+So a leader that meets them calls on all to send their attestations to all, once, and then no signature needs checking.

@@ -64,7 +64,7 @@ Forecasts with a fifth down as well, at 50 transfers a second:
 
 So the earlier search gave about 0.1 s, and mended it only in part. Only collectors ban, and all 48 seats change in 77 s, so liars can strike again that soon.
 
-**The fix** does not wait for the search. A word that comes from its witness needs no signature, so the leader [calls on all to speak up](../../docs/design/witnesses.md#bad-signatures), and that slot goes as in a small committee. No witness says anything that it had not said.
+**The fix** does not wait for the search. A word that comes from its witness needs no signature, so the leader [calls on all to speak up](../../docs/design/witnesses.md#how-attestations-travel), and that slot goes as in a small committee. No witness says anything that it had not said.
 
 **The tests.** `badly_signed_words_cost_no_honest_leader_its_window_on_two_workers` was expected to fail, and now passes on all its 24 seeds. `perjure` also calls in its own slots now. The call and the answer have unit tests.
 
