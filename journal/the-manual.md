@@ -38,3 +38,10 @@ The price is that a user of the lab or of `/v1/status` must now open a source fi
 - **Hooks.** `Validator::share_key` and `held_block`, and `Piece::altered` and `sign_all`, serve only Byzantine validators in tests. They stay: the program never calls them, and without the first a liar stops voting when it sees its own lie. A feature would not help, because a build of the workspace turns it on for all.
 - **Files.** The store's `init`, the chain's `Chain` and the follower's keys each got their own.
 - **Not done.** The components still share one `Timing`, because one slot time scales every wait. *Word*, *turn*, *stretch* and *leap* still have several meanings, though no two types are now called `Standing` or `Turns`.
+
+## The third cut
+
+Protocol 3 brought `docs/` to 53,056 words, and it is now under 49,300. The known issues gave 750, though each row gained a number, a severity and an action.
+The rest was the table of keys that `tidewater config` prints, examples that the vectors have, what two pages both said, and the design pages' thresholds and corner cases. Those are now on their decisions' pages here, under "Details of the design as built".
+
+Checking the pages against the program found three untruths. The formats gave leaps back in time to protocol 2 alone, `/v1/leaps` lacked its `from`, and the formula of a block's limit lacked its floor and the leader's own window.
