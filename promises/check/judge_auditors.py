@@ -1,18 +1,14 @@
 """The judge's rules for saved snapshots: D760 to D762."""
 
-from typing import TYPE_CHECKING
-
 from formats import key_of
+from judge import Judge
 from record import Rising
-
-if TYPE_CHECKING:
-    from judge import Judge
 
 # What may be in the folder afterwards. After a signal it is either the file or nothing.
 LEFT: dict[str, list[list[str]]] = {"saved": [["books.bin"]], "failed": [[]], "replaced": []}
 
 
-def decide(j: "Judge") -> None:
+def decide(j: Judge) -> None:
     if not any("close-books" in order for order in j.r.orders):
         return
     given = Rising(point for points in j.given.values() for point in points)

@@ -1,23 +1,21 @@
 """The judge's rules for changes of committee: D91 to D95."""
 
-from typing import TYPE_CHECKING, Any
+from typing import Any
 
 from epochs import epoch_of
 from formats import is_in_history, root
-from record import NEVER, Record, S
-
-if TYPE_CHECKING:
-    from judge import Judge
+from judge import Judge
+from record import NEVER, S
 
 
-def decide(j: "Judge") -> None:
+def decide(j: Judge) -> None:
     if j.r.run.get("committees"):
         as_approved(j)
         newcomers_and_leavers(j)
         history(j)
 
 
-def as_approved(j: "Judge") -> None:
+def as_approved(j: Judge) -> None:
     r = j.r
     wanted = [{index: stake for index, stake in enumerate(stakes) if stake} for stakes in r.run["committees"]]
     made = [epoch.stakes() for epoch in r.epochs[1:]]
@@ -35,7 +33,7 @@ def as_approved(j: "Judge") -> None:
             j.answer("D91", node, at, body["epoch"] == r.epoch_at_height(body["height"]), f"epoch {body['epoch']} at height {body['height']}")
 
 
-def history(j: "Judge") -> None:
+def history(j: Judge) -> None:
     answers = [q for q in j.requests if q["status"] == 200 and isinstance(q["body"], dict)]
     changes = (proof["change"] for q in answers if q["path"].startswith("/v1/epochs") for proof in q["body"]["proofs"])
     roots = {change["epoch"]: change["history"] for change in changes if change.get("history")}
@@ -48,14 +46,7 @@ def history(j: "Judge") -> None:
             j.answer("D91", q["validator"], q["at_us"], is_in_history(proof, j.g.block_hash, roots), f"{q['path']} has a false path of history")
 
 
-def may_have_retired(r: Record, height: int, at: int) -> bool:
-    """Whether an epoch had begun by then with other members or stakes than those at that height."""
-    old = r.epochs[r.epoch_at_height(height)].stakes()
-    later = (it.stakes() for it, began in zip(r.epochs[1:], r.boundaries, strict=True) if it.first_height > height and began <= at)
-    return any(new != old for new in later)
-
-
-def newcomers_and_leavers(j: "Judge") -> None:
+def newcomers_and_leavers(j: Judge) -> None:
     r = j.r
     for old, new, began in zip(r.epochs, r.epochs[1:], r.boundaries, strict=False):
         for node in new.stakes().keys() - old.stakes().keys():

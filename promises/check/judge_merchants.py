@@ -3,16 +3,14 @@
 from bisect import bisect_left
 from collections import Counter, defaultdict
 from itertools import takewhile
-from typing import TYPE_CHECKING, Any
+from typing import Any
 
 from formats import address, fields, key_of
+from judge import Judge
 from record import NEVER
 
-if TYPE_CHECKING:
-    from judge import Judge
 
-
-def decide(j: "Judge") -> None:
+def decide(j: Judge) -> None:
     for payout in j.r.lines["payout"]:
         paid_once(j, payout)
     if j.r.lines["payout"]:  # A program that refused every file would keep the other rules.
@@ -21,7 +19,7 @@ def decide(j: "Judge") -> None:
         delivered_in_order(j, watchlist)
 
 
-def paid_once(j: "Judge", payout: dict[str, Any]) -> None:
+def paid_once(j: Judge, payout: dict[str, Any]) -> None:
     r, name = j.r, f"the payout of {j.r.clock(payout['at_us'])}"
     # Its receiver gets nothing else, but the least balance that opened its account.
     transfers = [(height, r.blocks[height - 1][1][index]) for height, index in j.statements[key_of(payout["receiver"])]]
@@ -45,7 +43,7 @@ def paid_once(j: "Judge", payout: dict[str, Any]) -> None:
     j.case("D67", ended is not None, f"{name} was not finished after {r.calm(payout['at_us'], NEVER):.0f} s of calm")
 
 
-def delivered_in_order(j: "Judge", watchlist: dict[str, Any]) -> None:
+def delivered_in_order(j: Judge, watchlist: dict[str, Any]) -> None:
     r, way, watched = j.r, watchlist["way"], set(map(key_of, watchlist["addresses"]))
     owed = sorted({place for key in watched for place in j.statements[key]})
     # How many of them were taken, with no gap; and where each run must go on.
@@ -65,7 +63,7 @@ def delivered_in_order(j: "Judge", watchlist: dict[str, Any]) -> None:
     j.case("D69", taken > 0 and waited < 20, f"the watcher's {way} lacks {len(owed) - taken} payments, the first for {waited:.0f} s of calm", waited)
 
 
-def is_true(j: "Judge", watched: set[bytes], payment: dict[str, Any], place: tuple[int, ...]) -> bool:
+def is_true(j: Judge, watched: set[bytes], payment: dict[str, Any], place: tuple[int, ...]) -> bool:
     if j.places.get(payment["id"]) != place:
         return False
     sender, receiver, amount, _, _ = fields(j.r.blocks[place[0] - 1][1][place[1]])

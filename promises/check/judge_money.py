@@ -1,17 +1,15 @@
 """The judge's rules for fees, issuance and their limits: D99 to D103, and for freezes. The replay holds each transfer against them."""
 
-from typing import TYPE_CHECKING, Any
+from typing import Any
 
 from formats import from_json, key_of, nonce_of
+from judge import Judge
 from record import S
-
-if TYPE_CHECKING:
-    from judge import Judge
 
 REFUSALS = {"above_max_supply": "D100", "issuer_to_itself": "D100", "too_many_accounts": "D102", "former_issuer": "D103"}
 
 
-def decide(j: "Judge") -> None:
+def decide(j: Judge) -> None:
     if j.g.settings or "fee" in j.r.epochs[-1].settings:
         totals(j)
     if any("money-limits" in order for order in j.r.orders):
@@ -20,11 +18,11 @@ def decide(j: "Judge") -> None:
         freezes(j)
 
 
-def rules_at(j: "Judge", height: int) -> dict[str, Any]:
+def rules_at(j: Judge, height: int) -> dict[str, Any]:
     return dict(j.r.epochs[j.r.epoch_at_height(height)].settings)
 
 
-def totals(j: "Judge") -> None:
+def totals(j: Judge) -> None:
     reported = j.r.report["fees_paid"]
     j.case("D99", reported == j.fees_paid > 0, f"the lab reports fees of {reported}, and the replay has {j.fees_paid}")
     for node, polls in j.statuses.items():
@@ -35,7 +33,7 @@ def totals(j: "Judge") -> None:
             j.answer("D99", node, at, int(money["fee"]) == int(rules_at(j, height + 1).get("fee", 0)), f"a fee of {money['fee']} after height {height}")
 
 
-def limits(j: "Judge") -> None:
+def limits(j: Judge) -> None:
     r = j.r
     j.case("D92 D103", len({str(epoch.settings["issuer"]) for epoch in r.epochs[1:] if epoch.first_height < j.tip}) == 2, "the issuer did not change")
     refused = [q for q in j.requests if q.get("purpose") == "limits" and q["status"] == 422]
@@ -51,7 +49,7 @@ def limits(j: "Judge") -> None:
         j.case("D102", not due or (gauges["accounts"] > 0.8 * gauges["max_accounts"]) in due, f"node {q['validator']} alerts wrongly, by {gauges}")
 
 
-def freezes(j: "Judge") -> None:
+def freezes(j: Judge) -> None:
     sent = [q for q in j.requests if q.get("purpose") == "limits"]
     for code in ("sender_frozen", "receiver_frozen", "not_guardian", "frozen_since"):
         j.case("D1 D782", any(q["status"] == 422 and q["body"]["code"] == code for q in sent), f"nothing was refused as {code}")

@@ -1,14 +1,10 @@
 """The judge's rules for what operators.py records, for a small MTU, and for a chain that needs all who run."""
 
-from typing import TYPE_CHECKING
-
+from judge import Judge
 from record import NEVER, S
 
-if TYPE_CHECKING:
-    from judge import Judge
 
-
-def decide(j: "Judge") -> None:
+def decide(j: Judge) -> None:
     r = j.r
     for line in r.lines["anchor"]:
         node, at = line["validator"], line["at_us"]
@@ -44,7 +40,7 @@ def decide(j: "Judge") -> None:
             j.case("D65", passed, f"node {node} never passed a barrier, so it may still run the old program")
 
 
-def needed_restarts(j: "Judge") -> None:
+def needed_restarts(j: Judge) -> None:
     """With exactly 60% running, a validator that restarts on its own disk must get the chain moving again."""
     r = j.r
     for node, at in ((it, at) for it in r.validators for at, disk in r.restarts[it] if disk == "intact"):
@@ -55,7 +51,7 @@ def needed_restarts(j: "Judge") -> None:
             j.case("D72", took < 10 * S, f"the chain stood for {took / S:.1f} s after validator {node} restarted at {r.clock(at)}", took / S)
 
 
-def alarms(j: "Judge") -> None:
+def alarms(j: Judge) -> None:
     for line in j.r.lines["alarm"]:
         took, is_told = (line["at_us"] - line["sent_us"]) / S, line["lacking"] and line["lacking"]["stuck"] and "restore" in line["text"]
         j.case("D90", is_told, f"{took:.0f} s after every share was lost, the status has {line['lacking']}: {line['text'][-120:]!r}", took)
@@ -63,7 +59,7 @@ def alarms(j: "Judge") -> None:
             j.case("D90", not (q["body"]["lacking"] or {}).get("stuck"), f"node {q['validator']} tells of a loss before there is one")
 
 
-def devices(j: "Judge") -> None:
+def devices(j: Judge) -> None:
     """After a reboot of all, the anchors on their devices must get the chain moving, and copies of them must not."""
     r = j.r
     for fault in (it for it in r.lines["fault"] if it["action"] in ("new-boot", "copy-device")):
@@ -77,7 +73,7 @@ def devices(j: "Judge") -> None:
             j.case("D89", helped < moved and not voted, f"copies of the anchors vouched for the logs at {r.clock(started)}")
 
 
-def dates(j: "Judge") -> None:
+def dates(j: Judge) -> None:
     lines = j.r.lines["date"]
     ahead_s = [line["shown"]["unix_ms"] / 1000 - line["at_us"] / S for line in lines]
     if any("dates" in order for order in j.r.orders):

@@ -1,18 +1,14 @@
 """The judge's rules for what paths.py records: D86 to D88."""
 
-from typing import TYPE_CHECKING
-
+from judge import Judge
 from paths import PROXIED_FOLLOWER
 from record import S
-
-if TYPE_CHECKING:
-    from judge import Judge
 
 # As for D26, a node has ten seconds to notice, and five to spare.
 NOTICE = 15 * S
 
 
-def decide(j: "Judge") -> None:
+def decide(j: Judge) -> None:
     r = j.r
     for refusal in r.lines["proxies-refused"]:
         since, until = refusal["sent_us"], refusal["at_us"]
@@ -33,7 +29,7 @@ def decide(j: "Judge") -> None:
         j.case("D88", line["passed_per_s"] > 600, f"the crowd passed only {line['passed_per_s']:.0f} barriers a second")
 
 
-def paid_promptly(j: "Judge", promise: str, api: str, outages: list[list[int]]) -> None:
+def paid_promptly(j: Judge, promise: str, api: str, outages: list[list[int]]) -> None:
     payments = [line for line in j.r.lines["payment"] if line["apis"].startswith(api)]
     j.case(promise, any(line["ended_us"] > j.r.end - 20 * S for line in payments), f"in the end no payment through {api} was answered")
     for line in payments:

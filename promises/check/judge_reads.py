@@ -2,16 +2,13 @@
 
 import re
 from itertools import groupby, pairwise
-from typing import TYPE_CHECKING
 
 from formats import key_of
+from judge import Judge
 from record import NEVER, Rising, S
 
-if TYPE_CHECKING:
-    from judge import Judge
 
-
-def decide(j: "Judge") -> None:
+def decide(j: Judge) -> None:
     # The highest block that some client has been told is final, by when.
     known = Rising(point for points in j.said.values() for point in points)
     barriers(j, known)
@@ -25,7 +22,7 @@ def decide(j: "Judge") -> None:
             j.case("D54", q["cache"] == "no-store", f"{q['status']} to {q['path'][:40]} has Cache-Control: {q['cache']}")
 
 
-def barriers(j: "Judge", known: Rising) -> None:
+def barriers(j: Judge, known: Rising) -> None:
     for q in (q for q in j.requests if q["status"] == 200):
         node, at = q["validator"], q["at_us"]
         if q["path"] == "/v1/barrier":
@@ -35,7 +32,7 @@ def barriers(j: "Judge", known: Rising) -> None:
             j.answer("D52", node, at, q["body"]["height"] >= q["barrier"], f"a balance of height {q['body']['height']}, after its barrier at {q['barrier']}")
 
 
-def min_heights(j: "Judge") -> None:
+def min_heights(j: Judge) -> None:
     # The greatest height that each answer can be from.
     heights = {id(q): height for q, height, _ in j.bounds}
     for q in j.requests:
@@ -49,7 +46,7 @@ def min_heights(j: "Judge") -> None:
             j.answer("D53", q["validator"], q["at_us"], holds, f"{q['path'][:14]} with {asked[0]} gave {q['status']}, from height {height} or lower")
 
 
-def clients(j: "Judge", known: Rising) -> None:
+def clients(j: Judge, known: Rising) -> None:
     for line in j.r.lines["read"]:
         height, floor = line["height"], line.get("proven") or known.at(line["sent_us"])
         promises, text = "D56 B15" if "proven" in line else "D55 B15", f"{line['by']} at {j.r.clock(line['sent_us'])}, through {line['apis']}"
@@ -59,7 +56,7 @@ def clients(j: "Judge", known: Rising) -> None:
             j.case(promises, int(line["balance"]) == j.balance(key_of(line["address"]), height), f"{text}: a wrong balance")
 
 
-def returns(j: "Judge", known: Rising) -> None:
+def returns(j: Judge, known: Rising) -> None:
     """A follower that has started, and any node that wakes from a long pause, must have caught up before it gives a balance."""
     back = {node: [at for at, _ in starts] for node, starts in j.r.restarts.items() if node not in j.r.validators}
     paused: dict[int, int] = {}
@@ -79,7 +76,7 @@ def returns(j: "Judge", known: Rising) -> None:
             j.case("D58", behind <= 10, f"follower {node} is healthy at {j.r.clock(at)}, and lacks a block of {behind:.1f} s ago", behind)
 
 
-def barriers_pass(j: "Judge") -> None:
+def barriers_pass(j: Judge) -> None:
     """A node that refused every barrier would keep all the other rules."""
     stalls = [[a, b] for a, b in pairwise([*j.final.times, NEVER]) if b - a > 3 * S]
     asked = [q for q in j.requests if q["path"] == "/v1/barrier" and j.r.is_upgraded(q["validator"], q["sent_us"])]
@@ -95,7 +92,7 @@ def barriers_pass(j: "Judge") -> None:
             j.case("D58", took <= 10, f"node {node} was healthy, and passed no barrier for {took:.1f} s from {j.r.clock(run[0]['sent_us'])}", took)
 
 
-def plain_reads(j: "Judge", known: Rising) -> None:
+def plain_reads(j: Judge, known: Rising) -> None:
     for q, height, _ in j.bounds:
         if re.fullmatch(r"/v1/(accounts|transfers)/\w+", q["path"]) and j.r.is_upgraded(q["validator"], q["sent_us"]):
             age = max(0, q["sent_us"] - known.reaches(height + 1)) / S
