@@ -7,7 +7,7 @@ import signal
 from pathlib import Path
 
 from formats import address, fields
-from side import UNTIED, Side, now
+from side import Side, now
 
 
 class Auditors(Side):
@@ -27,12 +27,12 @@ class Auditors(Side):
     def close_books(self) -> None:
         file, apis, sent_us = self.new_books(), self.auditors_apis(), now()
         status, text = self.run(self.program, "snapshot", file, "--api", apis)
-        self.check_books(file, "saved" if status == 0 else "failed", apis=apis, sent_us=sent_us, text=text[-300:])
+        self.check_books(file, {0: "saved", 1: "failed"}.get(status, "crashed"), apis=apis, sent_us=sent_us, text=text[-300:])
 
     def save_twice(self) -> None:
         file, apis, sent_us = self.new_books(), self.auditors_apis(), now()
         statuses = [it.wait() for it in [self.start(Path(os.devnull), "snapshot", file, "--api", apis) for _ in range(2)]]
-        self.check_books(file, ["failed", "saved", "replaced"][statuses.count(0)], apis=apis, sent_us=sent_us)
+        self.check_books(file, ["failed", "saved", "replaced"][statuses.count(0)] if set(statuses) <= {0, 1} else "crashed", apis=apis, sent_us=sent_us)
 
     def interrupt_saving(self) -> None:
         file, apis, number = self.new_books(), self.auditors_apis(), random.choice([signal.SIGINT, signal.SIGTERM, signal.SIGKILL])
@@ -52,11 +52,11 @@ class Auditors(Side):
             (listed := file.with_name("ours.csv")).write_text("".join(f"{address(key)}\n" for key in keys))
             verify = [self.program, "--json", "verify", file, "--addresses", listed]
             status, text = self.run(*verify)
-            line |= {"status": status, "books": json.loads(text.splitlines()[-1])}
+            line |= {"status": status, "books": json.loads(text.splitlines()[-1]) if status == 0 else text[-300:]}
             whole = file.read_bytes()
             at = random.randrange(random.choice([400, len(whole)]))
             file.write_bytes(random.choice([whole[:at], whole + b"\0", whole[:at] + bytes([whole[at] ^ 1 << at % 8]) + whole[at + 1 :]]))
-            line["spoilt_passes"] = self.run(*verify)[0] in (0, UNTIED)
+            line["spoilt_status"] = self.run(*verify)[0]
         if not self.over.is_set():
             self.note("books", outcome=outcome, **line)
         for it in file.parent.iterdir():

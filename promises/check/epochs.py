@@ -19,10 +19,12 @@ class Epoch:
     members: dict[int, tuple[int, int]]  # by member number: its validator index and its stake, which is 0 once it has left
     indices: int  # how many have been given out
     settings: dict[str, Any]
+    changes: list[dict[str, Any]]  # those of the proposal that began it
 
     def after(self, change: dict[str, Any]) -> "Epoch":
         members, indices, settings = dict(self.members), self.indices, dict(self.settings)
-        for ((kind, it),) in (step.items() for step in change["approved"]["proposal"]["changes"]):
+        steps = change["approved"]["proposal"]["changes"]
+        for ((kind, it),) in (step.items() for step in steps):
             if kind == "admit":
                 members[len(members)] = indices, it["stake"]
             elif kind == "replace_keys":
@@ -32,7 +34,7 @@ class Epoch:
             else:
                 settings |= it
             indices += "entry" in it
-        return Epoch(change["boundary_height"] + 1, members, indices, settings)
+        return Epoch(change["boundary_height"] + 1, members, indices, settings, steps)
 
     def stakes(self) -> dict[int, int]:
         """By validator index, in the order of members."""
@@ -47,7 +49,7 @@ class Epoch:
 
 
 def read(genesis: Genesis, pages: list[dict[str, Any]]) -> list[Epoch]:
-    epochs = [Epoch(0, dict(enumerate(enumerate(genesis.stakes))), len(genesis.stakes), genesis.settings)]
+    epochs = [Epoch(0, dict(enumerate(enumerate(genesis.stakes))), len(genesis.stakes), genesis.settings, [])]
     changes = {proof["change"]["epoch"]: proof["change"] for page in pages for proof in page["proofs"]}
     while len(epochs) in changes:
         epochs.append(epochs[-1].after(changes[len(epochs)]))

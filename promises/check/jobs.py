@@ -3,7 +3,6 @@
 import os
 import signal
 import subprocess
-import sys
 import time
 from contextlib import suppress
 from dataclasses import dataclass
@@ -35,10 +34,18 @@ class Job:
         self.process.wait()
 
 
+class Interrupted(Exception):
+    pass
+
+
+def interrupt(*_):
+    raise Interrupted
+
+
 def run(jobs):
     """The widest go first, for they would never find room later, and then the longest."""
-    for number in (signal.SIGTERM, signal.SIGHUP):
-        signal.signal(number, lambda *_: sys.exit("interrupted"))
+    for number in (signal.SIGTERM, signal.SIGHUP, signal.SIGINT):
+        signal.signal(number, interrupt)
     free, running = sorted(os.sched_getaffinity(0)), []
     waiting, cores = sorted(jobs, key=lambda job: (-job.cores, -job.seconds)), len(free)
     for job in (job for job in waiting if job.cores > cores):

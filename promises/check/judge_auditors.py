@@ -5,7 +5,7 @@ from judge import Judge
 from record import Rising
 
 # What may be in the folder afterwards. After a signal it is either the file or nothing.
-LEFT: dict[str, list[list[str]]] = {"saved": [["books.bin"]], "failed": [[]], "replaced": []}
+LEFT: dict[str, list[list[str]]] = {"saved": [["books.bin"]], "failed": [[]], "replaced": [], "crashed": []}
 
 
 def decide(j: Judge) -> None:
@@ -23,8 +23,12 @@ def decide(j: Judge) -> None:
             continue
         books = line["books"]
         j.case("D760 D762 B15", line["status"] == 0, f"{text} does not verify: {books}")
-        j.case("D761 B15", not line["spoilt_passes"], f"{text} passes though it is spoilt")
-        if line["status"] == 0 and (height := books["height"]) <= j.tip:
+        j.case("D761 B15", line["spoilt_status"] == 1, f"{text} is spoilt, and `verify` gave {line['spoilt_status']}")
+        if line["status"] != 0:
+            continue
+        # The audit came after it was saved.
+        j.case("D760 B15", (height := books["height"]) <= j.tip, f"{text} is of height {height}, and the chain ends at {j.tip}")
+        if height <= j.tip:
             j.case("D760 B15", height >= given.at(line["sent_us"]), f"{text} is of height {height}, and lacks an earlier receipt")
             totals = int(books["supply"]), books["accounts"]
             j.case("D760 B15", totals == (j.supplies[height], j.accounts[height]), f"{text} has a wrong supply or count: {totals}")

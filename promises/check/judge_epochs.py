@@ -12,6 +12,8 @@ def decide(j: Judge) -> None:
     if j.r.run.get("committees"):
         as_approved(j)
         newcomers_and_leavers(j)
+    if j.r.run.get("committees") or len(j.r.epochs) > 1:
+        all_agree(j)
         history(j)
 
 
@@ -21,6 +23,12 @@ def as_approved(j: Judge) -> None:
     made = [epoch.stakes() for epoch in r.epochs[1:]]
     j.case("D91", made == wanted[: len(made)], f"the committees are {made}, and the operators approved {wanted}")
     j.case("D92", epoch_of(j.slots[-1]) >= len(wanted), f"only {epoch_of(j.slots[-1])} of {len(wanted)} changes took effect")
+    for epoch, slot_ms in zip(r.epochs[1:], r.run["settings"].get("slot_changes_ms", []), strict=False):
+        j.case("D620", epoch.settings.get("slot_ms") == slot_ms, f"the epoch from height {epoch.first_height} does not have slots of {slot_ms} ms")
+
+
+def all_agree(j: Judge) -> None:
+    r = j.r
     for height, slot in enumerate(j.slots):
         j.case("D91", r.epoch_at_height(height) == epoch_of(slot), f"block {height} is in epoch {epoch_of(slot)}")
     changes: dict[int, Any] = {}
@@ -39,7 +47,7 @@ def history(j: Judge) -> None:
     roots = {change["epoch"]: change["history"] for change in changes if change.get("history")}
     for epoch, it in roots.items():
         hashes = [bytes.fromhex(block) for block in j.hashes[1 : it["blocks"] + 1]]
-        j.case("D91", len(hashes) < it["blocks"] or root(hashes).hex() == it["root"], f"the change to epoch {epoch} has the root of another history")
+        j.case("D91 D455", len(hashes) < it["blocks"] or root(hashes).hex() == it["root"], f"the change to epoch {epoch} has the root of another history")
     for q in answers:
         proof = q["body"].get("proof") or q["body"].get("receipt", {}).get("block")
         if proof and "history" in proof.get("finality", {}):

@@ -28,6 +28,7 @@ def decide(j: Judge) -> None:
     alarms(j)
     devices(j)
     dates(j)
+    trailing(j)
     last = {node: polls[-1]["body"] for node, polls in j.statuses.items() if polls}
     for node, status in last.items():
         if any(order[0] == "mtu" for order in r.orders) and node in r.validators:
@@ -49,6 +50,11 @@ def needed_restarts(j: Judge) -> None:
             # A block that was nearly final at the kill does not show that the chain moves.
             took = min(j.final.reaches(j.final.at(at) + 8), r.end) - at
             j.case("D72", took < 10 * S, f"the chain stood for {took / S:.1f} s after validator {node} restarted at {r.clock(at)}", took / S)
+
+
+def trailing(j: Judge) -> None:
+    for q in (q for polls in j.statuses.values() for q in polls if q["body"].get("trailing")):
+        j.case("D570", not q["body"]["healthy"], f"validator {q['validator']} trails at {j.r.clock(q['at_us'])}, and says that it is healthy")
 
 
 def alarms(j: Judge) -> None:

@@ -144,7 +144,7 @@ class Operators(Side):
 
         self.repeat(1, read, until_us=self.end_us - 5_000_000)
 
-    def do_install(self) -> None:
+    def do_install(self, *_: str) -> None:
         """Puts today's program in the place of the old one, as a package does. Each node's next start is its upgrade."""
         (self.out / "old-programs/new").symlink_to(self.program)
         (self.out / "old-programs/new").replace(self.out / "old-programs/tidewater")

@@ -40,6 +40,8 @@ def write(out):
     unmade = [run.name for run in runs(out) if run.name not in judged or (run / UNMADE).exists()]
     version = " and ".join(sorted({(run / VERSION).read_text() for run in runs(out)}))
     promises = re.findall(r"^\| ([BD]\d+) \|", (Path(__file__).resolve().parents[1] / "PROMISES.md").read_text(), re.M)
+    # Of FURTHER.md, only those that some run has decided.
+    promises += sorted({promise for verdicts in judged.values() for promise in verdicts} - set(promises), key=lambda promise: int(promise[1:]))
     rows = {promise: verdict(promise, judged) for promise in promises}
     broken, held, undecided = (sum(row[0] == word for row in rows.values()) for word in ("**broken**", "held", "not decided"))
     listed = lambda names: ", ".join(f"`{name}`" for name in names)
