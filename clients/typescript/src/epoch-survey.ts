@@ -1,4 +1,5 @@
-// A node with retired keys would hide their retirement, so all are asked for their epochs before one is believed.
+// Nodes with retired keys would hide their retirement, and may be most of a client's, and the quickest. So all are heard
+// on their epochs before one is believed.
 
 import { sleep } from "./deadline.js";
 import { hasCode, Problem } from "./errors.js";
@@ -6,9 +7,6 @@ import { LEAST_RETRY_MS, type Question, type Validators } from "./failover.js";
 import type { Api, Json } from "./http.js";
 import type { Epochs } from "./learning.js";
 import { stopwatch } from "./stopwatch.js";
-
-/** A till that waited longer for silent nodes could not have its no within ten seconds. */
-export const MOST_TILL_WAIT_MS = 3_600;
 
 export class EpochSurvey {
   /** The last time that nodes answered, and the highest height that they named. */
@@ -21,37 +19,38 @@ export class EpochSurvey {
     readonly status: Question<Json>,
   ) {}
 
-  async ifDue(): Promise<void> {
-    if (this.validators.count > 1 && this.#isDue())
+  /** Begins one once half of the last one's time is up, so that a client in use never waits for a second. */
+  begin(): void {
+    if (this.validators.count > 1 && this.#spentShare > 0.5)
       this.#running ??= this.#run().finally(() => (this.#running = undefined));
-    await this.#running;
   }
 
-  /** A majority has just given its epochs for another call. That will not do if it may be of the very keys that retire. */
-  onMajority(height: number): void {
-    if (!this.epochs.present.isOverturning) this.#last = { elapsedMs: stopwatch(), height };
+  async ifDue(): Promise<void> {
+    this.begin();
+    if (this.#spentShare > 1) await this.#running;
   }
 
-  /** Twice in the time that a change takes, and from the boundary on of one that retires the present committee. */
-  #isDue(): boolean {
-    if (!this.#last) return true;
+  /** One holds for half the time that a change takes, or up to the boundary of one that retires the present committee. */
+  get #spentShare(): number {
+    if (!this.#last) return Infinity;
     const { present } = this.epochs;
     const isOverdue = present.epoch !== present.begun;
     const blocksLeft = present.isRetiring ? (isOverdue ? 0 : present.blocksLeftAt(this.#last.height)) : Infinity;
     const boundaryMs = Math.max(blocksLeft * present.begun.parameters.slot_ms, this.validators.options.patienceMs);
-    return this.#last.elapsedMs() > Math.min(present.delayMs / 2, boundaryMs);
+    return this.#last.elapsedMs() / Math.min(present.delayMs / 2, boundaryMs);
   }
 
   async #run(): Promise<void> {
-    const [{ objectionMs, options, count }, heard] = [this.validators, new Map<string, Json>()];
-    // Nobody waits for these answers, so a failure is not reported, and costs no node its place.
-    await this.validators.quietFork().survey(async (api, endIn) => {
-      endIn(options.till ? Math.min(objectionMs, MOST_TILL_WAIT_MS) : objectionMs);
-      const status = await this.#statusWhenFree(api);
-      heard.set(api.url, status);
-      // It may lack a change, or have retired keys, and must not cut short the wait for the others.
-      if (status.healthy === false || this.epochs.present.isOverturning) throw new Problem("catching_up");
-    });
+    const [{ objectionMs, count }, heard] = [this.validators, new Map<string, Json>()];
+    const hear = async (api: Api, endIn: (ms: number) => void) => {
+      endIn(objectionMs);
+      heard.set(api.url, await this.#statusWhenFree(api));
+    };
+    const waitedMs = stopwatch();
+    // A failure here is no call's, so it is not reported. But those that have kept a receipt back must not be asked next.
+    await this.validators.quietFork().survey(hear, undefined, count);
+    if (waitedMs() >= this.validators.options.patienceMs)
+      for (const url of this.validators.urls) if (!heard.has(url)) this.validators.demote(url);
     const [statuses, latest] = [[...heard.values()], this.epochs.chain.epochs.at(-1)!];
     if (!heard.size) return;
     const height = Math.max(...statuses.map((it) => Number(it.height) || 0));

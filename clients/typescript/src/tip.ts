@@ -2,7 +2,7 @@
 
 import { epochOf, type Chain } from "./chain.js";
 import { u64 } from "./codec.js";
-import { Deadline, sleep, Turns } from "./deadline.js";
+import { Deadline, sleep, Turns, unlessAborted } from "./deadline.js";
 import { ensure, hasCode, Problem } from "./errors.js";
 import type { Validators } from "./failover.js";
 import type { Header } from "./formats.js";
@@ -12,13 +12,15 @@ import { bySignatures } from "./retirement.js";
 import { Shared } from "./sharing.js";
 import { inTurns } from "./steps.js";
 import { ABRIDGED, gapIn } from "./stretches.js";
-import { EpochSurvey, MOST_TILL_WAIT_MS } from "./epoch-survey.js";
+import { EpochSurvey } from "./epoch-survey.js";
 import { beatMs, blocksIn, firstHeightFor, msBetween } from "./spans.js";
 import { checkProof } from "./verify.js";
 
 const VALIDITY_BLOCKS = 150;
 /** It outlasts a silent validator and a leader who censors, and leaves half of ten seconds for skips and the proof. */
 const TILL_VALIDITY_MS = 4_800;
+/** A till that waited longer for silent nodes could not have its no within ten seconds. */
+const MOST_TILL_WAIT_MS = 3_600;
 /** However slow the blocks, a till's transfer meets a second leader. */
 const LEAST_TILL_BLOCKS = 8;
 /** A block that is dated within so many slots of our clock, either way, is current. */
@@ -78,6 +80,11 @@ export class Tip {
     this.epochs.note(header);
     const epoch = epochOf(header.slot);
     if (header.height > (this.#headers.get(epoch)?.height ?? 0)) this.#headers.set(epoch, structuredClone(header));
+  }
+
+  /** Has the wait of `refreshEpochs` pass while a payment is signed and made. */
+  beginSurvey(): void {
+    this.#survey.begin();
   }
 
   /** Comes before one node's proof is believed. */
@@ -169,6 +176,7 @@ export class Tip {
 
   /** The last height for a transfer that is signed now. */
   async expiry(signal?: AbortSignal): Promise<number> {
+    this.beginSurvey();
     const { sightings, isMajority } = await this.#forSigning.get(signal);
     const missedMs = ({ came, datedAgeMs }: Sighting) => {
       const sinceMs = performance.now() - came;
@@ -186,6 +194,15 @@ export class Tip {
    */
   refresh(signal?: AbortSignal): Promise<Survey> {
     return this.validators.inTime((signal) => this.#refresh(signal, false), signal);
+  }
+
+  /** Like `refresh`, for a height that is an answer in itself, which retired keys must not give. */
+  async height(signal?: AbortSignal): Promise<number> {
+    await this.validators.inTime(async (signal) => {
+      await unlessAborted(this.refreshEpochsInTime(), signal);
+      await this.#refresh(signal, false);
+    }, signal);
+    return this.floor;
   }
 
   /** Like `refresh`, and gives the floor. It fails unless some node is current, so the epochs are current too. */
@@ -241,7 +258,6 @@ export class Tip {
       isMajority = await this.validators.survey(confirm, signal);
     }
     if (needsCurrent && !isCurrent) await this.validators.ask(confirm, signal);
-    if (isMajority || till) this.#survey.onMajority(this.floor);
     // A slow node may have shown a rival, or that a quick one's signers had retired.
     this.chain.checkNoRival();
     const kept = sightings.filter(({ height }) => height <= this.floor);

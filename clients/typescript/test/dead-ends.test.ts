@@ -184,7 +184,8 @@ test("a refusal does not wait twice for a node that has failed", LIMIT, async (c
   let offers = 0;
   const refusing: Node = (url, request) =>
     request.method === "POST" ? [422, { code: "insufficient_funds" }] : nodeAt(60)(url, request);
-  const failing: Node = () => (offers++, [422, { code: "bad_signature" }]);
+  // Each node is also asked for its epochs.
+  const failing: Node = (url) => ((offers += Number(url.pathname !== "/v1/status")), [422, { code: "bad_signature" }]);
   const urls = await Promise.all([refusing, failing].map((node) => balancer(context, [node])));
   const client = new Client(chain, urls, { patienceMs: 60_000 });
   await assert.rejects(client.submit(transfer, context.signal), { name: "Unanswered" });

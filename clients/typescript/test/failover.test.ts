@@ -98,10 +98,19 @@ test("a balance on another chain is passed over", async (context) => {
   assert.equal((await reader.balance(receipt.transfer.payment.receiver)).balance, 1n);
 });
 
-test("a validator that is silent when the height is asked is not waited for, then or to pay", async (context) => {
+test("a silent validator is waited for once, and neither to sign nor by a later payment", async (context) => {
   const merchant = await client(context, [paused, honest, honest], { patienceMs: 600_000 });
+  assert.ok((await merchant.expiry(AbortSignal.timeout(10_000))) > height);
   assert.equal(await merchant.height(), height);
   assert.deepEqual(await merchant.submit(receipt.transfer, AbortSignal.timeout(10_000)), receipt);
+});
+
+test("a silent node holds up only a client's first receipt", async (context) => {
+  const till = await client(context, [honest, paused, honest], { till: true, patienceMs: 4_000 });
+  const began = performance.now();
+  assert.deepEqual(await till.submit(receipt.transfer), receipt);
+  assert.ok(performance.now() - began > 11_000, "it has not waited for the silent node");
+  assert.deepEqual(await till.submit(receipt.transfer, AbortSignal.timeout(3_900)), receipt);
 });
 
 test("a false balance is passed over for one that is proven", async (context) => {

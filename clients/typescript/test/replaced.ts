@@ -26,6 +26,8 @@ export interface Conduct {
   /** Answers in its place, if it gives a status and a code. */
   refuse?: (url: URL) => [number, string] | undefined;
   delayMs?: number;
+  /** The only path that is delayed. */
+  delays?: string;
   asked?: string[];
   balance?: BalanceProof;
 }
@@ -144,7 +146,7 @@ export function replaced(protocol: number, paidAt: number, dateMs = Date.now() -
   /** Its `conduct` may change meanwhile. */
   const node = (context: TestContext, conduct: Conduct = {}) =>
     serve(context, async (request, response) => {
-      await sleep(conduct.delayMs ?? 0);
+      await sleep(request.url!.startsWith(conduct.delays ?? "/") ? (conduct.delayMs ?? 0) : 0);
       const url = new URL(request.url!, "http://node");
       conduct.asked?.push(url.pathname);
       const refusal = conduct.refuse?.(url);

@@ -180,9 +180,33 @@ test("leavers that are quick and in the majority do not keep a slower node from 
   const leaver = { forged: world.forged, tells: true };
   for (const asksHeight of [false, true]) {
     const [client, signal] = await strict(context, world, world.fresh(), [leaver, leaver, { delayMs: 500 }]);
-    if (asksHeight) await client.height(signal);
+    if (asksHeight) await client.expiry(signal);
     await assert.rejects(client.receipt(idOf(world.forged), signal), { check: "NotInHistory" });
   }
+});
+
+test("a quick majority of forgers hides no retirement from a client that has a slower honest node", async (context) => {
+  const forger = { forged: rooted.forged, tells: false };
+  for (const [name, read] of Object.entries(readsOf(rooted.forged))) {
+    const [client, signal] = await strict(context, rooted, rooted.fresh(), [forger, forger, { delayMs: 500 }]);
+    await assert.rejects(read(client, signal), { check: "NotInHistory" }, name);
+  }
+});
+
+test("nor from a till that has signed by their height, though the honest node outlasts its patience", async (context) => {
+  const forger = { forged: rooted.forged, tells: false };
+  const options = { till: true, patienceMs: 4_000 };
+  const honest = { delayMs: 5_000, delays: "/v1/status" };
+  const [till, signal] = await strict(context, rooted, rooted.fresh(), [forger, forger, honest], options);
+  await till.expiry(signal);
+  await assert.rejects(till.submit(rooted.forged.transfer, signal), { check: "NotInHistory" });
+});
+
+test("nor do they give a client its height, or have it renew their receipt", async (context) => {
+  const forger = { forged: rooted.forged, tells: false, height: 30 };
+  const clientOf = async () => (await strict(context, rooted, rooted.fresh(), [forger, forger, { delayMs: 500 }]))[0];
+  assert.ok((await (await clientOf()).height()) > rooted.boundary);
+  await assert.rejects((await clientOf()).renew(rooted.forged), { check: "NotInHistory" });
 });
 
 test("payments go on while a change is pending, and their receipts can be renewed after its boundary", async (context) => {

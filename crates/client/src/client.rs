@@ -54,7 +54,7 @@ pub struct Client {
     pub(crate) verifier: Arc<CachingVerifier>,
     pub(crate) epochs: Arc<Epochs>,
     /// The last time that all validators were asked for their epochs.
-    pub(crate) survey: Arc<parking_lot::Mutex<Option<Survey>>>,
+    pub(crate) survey: Arc<parking_lot::Mutex<Survey>>,
     pub(crate) roster: Arc<Roster>,
     /// The highest block that is proven final.
     pub(crate) floor: Arc<Floor>,

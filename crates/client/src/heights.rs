@@ -59,6 +59,8 @@ pub(crate) struct HeightQuestion {
 impl Client {
     /// The height to sign by. Calls within one slot share a question that is still running.
     pub(crate) fn shared_height(&self) -> impl Future<Output = Result<Height, Error>> + use<> {
+        // The receipt will wait for it, and signing need not.
+        self.begin_survey();
         let (mut last, manner) = (self.height_question.lock(), (self.timing, self.at_till));
         let fitting =
             last.as_ref().filter(|it| it.manner == manner && it.began.elapsed() < self.chain().slot_time());
@@ -76,6 +78,7 @@ impl Client {
     /// It asks every validator, and takes the best of a majority that show their heights to be current. While the chain moves
     /// and this machine's clock is right, the slow are given [`Timing::patience`]. Otherwise they are given up to [`Timing::request`].
     pub async fn height(&self) -> Result<Height, Error> {
+        self.refresh_epochs().await;
         self.likely_height(false).await.map(|_| self.floor.get())
     }
 
@@ -101,9 +104,6 @@ impl Client {
         let forged = tips.extract_if(.., |tip| tip.height > self.floor.get()).count();
         if forged > 0 && tips.is_empty() {
             return Err(self.fail_all(&ProofError::WrongEpoch.into()));
-        }
-        if (self.at_till || self.roster.is_majority(tips.len())) && !self.epochs.is_overturning() {
-            self.on_surveyed(self.floor.get());
         }
         self.roster.prefer_healthy(&health.lock());
         let age = |tip: &Tip| match tip.dated_age {

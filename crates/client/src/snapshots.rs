@@ -64,7 +64,8 @@ impl Client {
         question: impl Fn(&'a Endpoint) -> F,
     ) -> Result<T, Error> {
         let began = Instant::now();
-        let passed = self.roster.median(&self.timing, |validator| self.pass_barrier(validator)).await;
+        let barriers = self.roster.median(&self.timing, |validator| self.pass_barrier(validator));
+        let (passed, ()) = tokio::join!(barriers, self.refresh_epochs());
         self.check_no_rival().and(passed.map_err(Error::Unanswered))?;
         let current = self.floor.get();
         // The floor falls if retired keys turn out to have raised it.

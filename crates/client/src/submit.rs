@@ -1,6 +1,7 @@
 //! Seeing one transfer through to a proven outcome.
 
 use std::collections::BTreeMap;
+use std::sync::OnceLock;
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::time::Duration;
 
@@ -61,18 +62,7 @@ impl Client {
 
     /// The `expires` that [`Self::sign`] would choose now. One serves for a whole batch.
     pub async fn expiry(&self) -> Result<Height, Error> {
-        let mut height = std::pin::pin!(self.shared_height());
-        let height = match timeout(self.timing.patience / 2, &mut height).await {
-            Ok(height) => height,
-            // The receipt would wait for the same slow nodes.
-            Err(_) => {
-                if !self.at_till {
-                    self.begin_survey();
-                }
-                height.await
-            }
-        };
-        let wanted = height? + self.validity();
+        let wanted = self.shared_height().await? + self.validity();
         Ok(wanted.min(self.floor.get() + self.longest_validity()))
     }
 
@@ -140,8 +130,11 @@ impl Client {
         on_decline: impl Fn(Code),
     ) -> Result<Receipt, Error> {
         self.check(transfer)?;
+        self.begin_survey();
         let (id, expires) = (transfer.id(&self.chain().id()), transfer.payment.last_height());
         let (heard, taken) = (Heard::default(), AtomicBool::new(false));
+        let timing = Timing { patience: self.usual_wait.patience(self.timing.patience), ..self.timing };
+        let (began, held_back) = (Instant::now(), OnceLock::new());
         let offer = async |validator: &Endpoint, least| {
             let answer = self.hedge(|| self.send(validator, transfer, least)).await;
             if let Err(Fault::Refused { code, .. }) = answer
@@ -149,7 +142,14 @@ impl Client {
             {
                 on_decline(code);
             }
-            let receipt = self.check_receipt(validator, &id, answer?, self.refresh_epochs_in_time()).await;
+            let survey = async {
+                let came = began.elapsed();
+                if came < timing.patience && self.begin_survey().is_some() {
+                    held_back.get_or_init(|| self.roster.place_of(validator).zip(Some(came)));
+                }
+                self.refresh_epochs_in_time().await
+            };
+            let receipt = self.check_receipt(validator, &id, answer?, survey).await;
             taken.fetch_or(receipt == Err(Fault::Absent), Relaxed);
             receipt
         };
@@ -164,13 +164,19 @@ impl Client {
         };
         // Once some validator holds the transfer, another's "insufficient funds" settles nothing.
         let is_over = |heard: &_| !taken.load(Relaxed) && is_refusal(heard);
-        let timing = Timing { patience: self.usual_wait.patience(self.timing.patience), ..self.timing };
-        let began = Instant::now();
+        // A prompt receipt that has waited for the survey must not count as slow.
+        let note_wait = |_: &Receipt| match held_back.get() {
+            Some(&Some((place, came)))
+                if began.elapsed() >= timing.patience && !heard.borrow().contains_key(&place) =>
+            {
+                self.roster.prefer(place);
+                self.usual_wait.note(came);
+            }
+            _ => self.usual_wait.note(began.elapsed()),
+        };
         let receipt = tokio::select! {
             biased;
-            receipt = self.offer_until_refused(&timing, &offer, &heard, is_over) => {
-                receipt.inspect(|_| self.usual_wait.note(began.elapsed()))
-            }
+            receipt = self.offer_until_refused(&timing, &offer, &heard, is_over) => receipt.inspect(note_wait),
             found = expiry => Some(found.ok_or(Error::Expired(expires))?),
             () = sleep(self.timing.submit) => None,
         };

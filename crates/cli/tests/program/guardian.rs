@@ -57,14 +57,12 @@ fn a_proposal_names_a_guardian_whose_freeze_outlasts_a_restart() {
     let (shop, guard) = (folder.ok("address shop.key"), folder.account("guard"));
     let freeze = format!("freeze {shop} --key guard.key --json {api}");
     folder.fails(&freeze, &["has no guardian"]);
-    let pay = format!("transfer --key shop.key --to {guard} --amount 7000 {api}");
-    // So short a transfer may expire.
-    eventually("the guardian has money", || folder.run(&pay).status.success());
+    folder.ok(&format!("transfer --key shop.key --to {guard} --amount 7000 {api}"));
     folder.write("p.json", folder.ok(&format!("propose --guardian {guard} {api}")));
     folder.ok(&format!("approve p.json --key v0/validator.key --out 0.approval --yes {api}"));
     let boundary = folder.json(&format!("enact p.json 0.approval {api}"))["boundary_height"].as_u64();
     eventually("the guardian is in office", || chain.height(0) > boundary);
-    eventually("it is frozen", || folder.run(&freeze).status.success());
+    folder.ok(&freeze);
     chain.kill(0..1);
     chain.start(0..1);
     chain.goes_on();

@@ -235,3 +235,36 @@ async fn a_silent_node_does_not_keep_a_receipt_back_until_its_call_has_timed_out
         assert_eq!(outcome.map(|it| it.transfer), Ok(batch[0]));
     }
 }
+
+/// The time of so many payments at a till beside a node of this `conduct`, with a pause before each.
+async fn waits_beside(conduct: Conduct, payments: usize) -> (Vec<Duration>, Timing) {
+    let till = client(&[Conduct::default(), conduct, Conduct::default()]).await.at_till();
+    let (timing, chain) = (Timing::of(till.chain()), &CHAIN.chain);
+    let till = till.with_timing(timing);
+    let pause = chain.slot_time() * chain.activation_delay() as u32 / 5;
+    let pay = async {
+        let mut waits = Vec::new();
+        for _ in 0..payments {
+            let began = tokio::time::Instant::now();
+            till.submit(&paid(4, 1)).await.unwrap();
+            waits.push(began.elapsed());
+            tokio::time::sleep(timing.objection_wait()).await;
+            tokio::time::advance(pause).await;
+        }
+        waits
+    };
+    (within(pause * 100, pay).await.unwrap(), timing)
+}
+
+#[tokio::test]
+async fn a_silent_node_costs_a_till_nine_slots_once() {
+    let (waits, timing) = waits_beside(Conduct { paused: true, ..Conduct::default() }, 5).await;
+    assert!((timing.objection_wait()..timing.patience * 4).contains(&waits[0]), "{waits:?}");
+    assert!(waits[1..].iter().all(|it| *it < timing.patience / 2), "{waits:?}");
+}
+
+#[tokio::test]
+async fn a_node_that_refuses_the_connection_is_not_waited_for() {
+    let (waits, timing) = waits_beside(Conduct { dead: true, ..Conduct::default() }, 1).await;
+    assert!(waits[0] < timing.patience, "{waits:?}");
+}

@@ -454,9 +454,7 @@ async fn a_client_as_shipped_heeds_honest_nodes_that_answer_within_nine_slots() 
     assert_eq!(look_up(&Client::with_epochs(fresh(&stage).into(), nodes), &unpaid).await, Ok(None));
 }
 
-/// To wait for all would make one silent node cost every run of the program nine slots.
 #[tokio::test]
-#[should_panic(expected = "it believes the forgers")]
 async fn a_quick_majority_of_forgers_hides_no_retirement_from_a_client_that_has_a_slower_honest_node() {
     let (stage, fork, unpaid) = replayed();
     let (forger, patience) = (|| fork.world.serve(Conduct::Honest), Duration::from_secs(30));
@@ -464,4 +462,35 @@ async fn a_quick_majority_of_forgers_hides_no_retirement_from_a_client_that_has_
     let timing = Timing { patience, request: patience * 8, submit: patience * 100 };
     let client = Client::with_epochs(fresh(&stage).into(), nodes).with_timing(timing);
     assert!(!matches!(look_up(&client, &unpaid).await, Ok(Some(_))), "it believes the forgers");
+}
+
+/// Two nodes of the `fork`, and an honest one that outlasts the client's patience.
+async fn outnumbered(stage: &Stage, fork: &Stage) -> Client {
+    let (forger, patience) = (|| fork.world.serve(Conduct::Honest), Duration::from_secs(5));
+    let slow = stage.world.serve(Conduct::Slow(patience + patience / 10)).await;
+    let timing = Timing { patience, request: patience * 8, submit: patience * 100 };
+    Client::with_epochs(fresh(stage).into(), vec![forger().await, forger().await, slow]).with_timing(timing)
+}
+
+#[tokio::test]
+async fn a_till_that_has_signed_by_a_majority_of_forgers_takes_no_receipt_from_them() {
+    let (stage, fork, unpaid) = replayed();
+    let till = outnumbered(&stage, &fork).await.at_till();
+    till.expiry().await.unwrap();
+    assert_eq!(till.chain().latest_epoch().number, 0, "signing has waited for the slow node");
+    assert_eq!(look_up(&till, &unpaid).await, Ok(None));
+}
+
+#[tokio::test]
+async fn a_quick_majority_of_forgers_gives_no_height_balance_or_renewal() {
+    let (stage, fork) = forked();
+    let (client, truth) = (|| outnumbered(&stage, &fork), stage.world.height());
+    let forged = [fork.world.block(fork.world.height()).unwrap().proof];
+    let (height, balance, renewal) = tokio::join!(
+        async { client().await.height().await },
+        async { client().await.proven_balance(&shop()).await.map(|it| it.1.snapshot.height()) },
+        async { client().await.renew_proofs(&forged).await },
+    );
+    let verdicts = (height, balance.is_ok_and(|it| it != truth), renewal.is_ok());
+    assert_eq!(verdicts, (Ok(truth), false, false));
 }
