@@ -775,3 +775,4 @@ The first 47 are numbered by their harm, worst first. Those that are still open 
 - [860. The order of a short fan-out cost slots on a full line](bugs/bug-860-the-order-of-a-short-fan-out.md)
 - [861. The start of an overload passed for an accident](bugs/bug-861-an-overload-passes-for-an-accident.md)
 - [850. Python gave a snapshot's date, and not that it was in doubt](bugs/bug-850-books-hide-a-doubtful-date.md)
+- [890. A quick majority of forgers hid a retirement](bugs/bug-890-a-quick-majority-of-forgers.md): every node now gets nine slots

@@ -82,6 +82,6 @@ A model that wrote none of it read the testers' changes to tests and promises. W
 - The simulator's oracle excuses a starved leader's late resignation, which B14 does not. It should require `is_timely`.
 - `a_flood_of_short_lived_…` stops at seed 13, its expected failure, so eleven seeds never run.
 - The judge of `books` takes a crash of `verify` for a refusal, and does not judge a height above the tip.
-- A payment that sets up the guardian's second test is retried on any failure.
+- A payment that sets up the guardian's second test was retried on any failure, and so was its freeze. Neither is now.
 
 It found these promises weaker than in 0.3.0: B5, B14, D11, D34, D83, D119, D224, D229, D265, D269 and D292. D84, D158, D376 and D377 are withdrawn.

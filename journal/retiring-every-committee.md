@@ -39,6 +39,6 @@ To make every renewal last, the *next change* could name its epoch's first block
 **Before the boundary.** Take a chain that is slow after an announcement, and leavers that replay its messages after the true boundary, with one block exchanged. A reader that hears only them gets the same bytes at the same times. So one that gives receipts for some time after the announcement can be misled for as long, and one that never does stops payments at each change. That time was a day, and [is now](bugs/bug-492-a-majority-revived-a-retirement.md) twice what a change takes.
 
 **A quick majority.** Take a new client with three nodes. In one world two are honest and the third is silent. In the other the two run leaked keys and replay the first world, and the third is honest and answers after a time T. Until T the client cannot tell them apart, so if it gives a receipt sooner in the first, it takes a forged one in the second.
-No proof from the two helps, for they hold the keys of the only committee that it knows. So a client can only choose T. A follower waits nine slots. A client would have to wait as long beside every silent node, in each run of the program, and a till is promised that one costs it three. The bug therefore stays open, and a trusted hash or kept epochs end it.
+No proof from the two helps, for they hold the keys of the only committee that it knows. So a client can only choose T. A follower waits nine slots. A client at first did not, since a till was promised that a silent node costs it three. But a fault may cost time and never a right answer, so [it now waits as long](bugs/bug-890-a-quick-majority-of-forgers.md).
 
 **A skipped announcement.** A few leavers can complete that too, and so prove a rival change. A reader that sees both believes nobody until it has a trusted hash. One that sees only the false one is as well off as one that has missed the change, for no later vote is signed for that committee's id.

@@ -28,7 +28,9 @@ TypeScript has no files, so `readEpochs` returns one digest, which covers the tr
 
 The guess was that the pairings were all of it. Without them, most of the time went into sets of 3,600 keys, made anew for each change. And seats that were made by spreading objects cost V8 about 180 ns a read.
 
-Left: `verify` misses its 50 ms by a tenth at this load, and no quiet machine has timed it. A first visit still takes every pairing, also one that fetches the changes from a node under a trusted hash. A process's first receipt takes TypeScript 1.3 s among 1,200, at any age, to decompress the keys.
+On another machine, at a load of 120, the same release build took 28 to 37 ms of processor, and 40, 55 and 244 ms by the clock. Callgrind counts 191 million instructions: 29% read the genesis, 29% apply the 122 changes, and no function has a tenth. We found nothing cheap in that, and changed nothing.
+
+Left: no quiet machine has timed `verify` against its 50 ms. A first visit still takes every pairing, also one that fetches the changes from a node under a trusted hash. A process's first receipt takes TypeScript 1.3 s among 1,200, at any age, to decompress the keys.
 
 ## Paying many from TypeScript
 
