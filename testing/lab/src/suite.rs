@@ -28,6 +28,9 @@ pub(crate) struct Options {
     /// Only those that are meant for this
     #[arg(long, value_name = "WAY")]
     pub only: Option<Way>,
+    /// Plays them under this version of the chain's rules [default: each scenario's own]
+    #[arg(long, value_name = "VERSION")]
+    pub protocol: Option<u16>,
     /// Leaves out runs that need more cores than this [default: this machine's]
     #[arg(long, value_name = "N")]
     pub cores: Option<f64>,
@@ -69,9 +72,9 @@ struct Outcome {
 }
 
 impl Entry {
-    fn read(path: PathBuf) -> Result<Self> {
+    fn read(path: PathBuf, protocol: Option<u16>) -> Result<Self> {
         let name = path.file_stem().unwrap_or_default().to_string_lossy().into_owned();
-        let scenario = Flags { scenario: Some(path), ..Flags::default() }.scenario()?;
+        let scenario = Flags { scenario: Some(path), protocol, ..Flags::default() }.scenario()?;
         Ok(Self { name, way: if scenario.forecast.is_some() { Way::Forecast } else { Way::Run }, scenario })
     }
 
@@ -195,7 +198,7 @@ pub(crate) fn run(options: &Options) -> Result<bool> {
 
 /// The runs come first, while this process is still small.
 fn choose(options: &Options) -> Result<Vec<Entry>> {
-    let entries = files::list(&options.dir, ".toml")?.into_iter().map(Entry::read);
+    let entries = files::list(&options.dir, ".toml")?.into_iter().map(|it| Entry::read(it, options.protocol));
     let mut entries = entries.collect::<Result<Vec<_>>>()?;
     for name in &options.names {
         ensure!(entries.iter().any(|entry| entry.name.starts_with(name)), "no scenario begins with {name:?}");

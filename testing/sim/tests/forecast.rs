@@ -1,21 +1,20 @@
 //! Small forecasts. They run in simulated time, so they give the same figures on any machine.
 
-mod pestered;
+mod common;
 
-use std::path::Path;
+use std::fmt::Debug;
 
 use tidewater_scenario::expect::{Bounds, Judged};
 use tidewater_scenario::fault::{Fault, Timed, Who};
 use tidewater_scenario::lie::Lie;
 use tidewater_scenario::{Flags, Group, Machines, Scenario, Step};
 use tidewater_sim::forecast::{self, Forecast, Options};
+use tidewater_validator::Counter;
 
-use self::pestered::pestered_at_the_limit;
+use self::common::{on_each_seed, on_seeds, path, pestered_at_the_limit, protocol, read};
 
-/// Under protocol 1, for the tests are aimed at the leaders that its seeds have.
 fn scenario(name: &str) -> Scenario {
-    let scenario = Some(Path::new(env!("CARGO_MANIFEST_DIR")).join("../../scenarios").join(name));
-    Flags { scenario, validators: Some(20), protocol: Some(1), ..Flags::default() }.scenario().unwrap()
+    read(name, Some(20))
 }
 
 fn play(scenario: Scenario, link_mbit: u32, threads: usize) -> anyhow::Result<Forecast> {
@@ -23,21 +22,19 @@ fn play(scenario: Scenario, link_mbit: u32, threads: usize) -> anyhow::Result<Fo
     forecast::run(scenario, &Options { link_mbit: Some(link_mbit), threads, ..Options::default() })
 }
 
-/// Who leads when follows from the seed, so a rare order of leaders takes many.
-fn forecasts(scenario: Scenario) -> impl Iterator<Item = Forecast> {
-    on_each_seed(|seed| play(Scenario { seed, ..scenario.clone() }, 1000, 2).unwrap())
+/// Every seed's figure must be within its limit. Under the protocols that are named, that is an expected failure: each
+/// protocol has other leaders, and `docs/known-issues.md` has the miss.
+#[track_caller]
+fn assert_missed_only_under<T: Debug>(known: &[u16], figures: &[T], is_within: impl Fn(&T) -> bool) {
+    println!("{figures:?}");
+    match known.contains(&protocol()) {
+        true => assert!(!figures.iter().all(is_within), "the known miss is gone"),
+        false => assert!(figures.iter().all(is_within), "a seed missed its limit"),
+    }
 }
 
-/// Plays seeds 1 to 24, several at once if there are cores for it.
-fn on_each_seed(play: impl Fn(u64) -> Forecast + Sync) -> std::vec::IntoIter<Forecast> {
-    let (play, at_once) = (&play, std::thread::available_parallelism().unwrap().get().div_ceil(6));
-    let play_all = |seeds: &[u64]| {
-        std::thread::scope(|scope| {
-            let threads = Vec::from_iter(seeds.iter().map(|&seed| scope.spawn(move || play(seed))));
-            Vec::from_iter(threads.into_iter().map(|thread| thread.join().unwrap()))
-        })
-    };
-    Vec::from_iter(Vec::from_iter(1..=24).chunks(at_once).flat_map(play_all)).into_iter()
+fn forecasts(scenario: Scenario) -> impl Iterator<Item = Forecast> {
+    on_each_seed(|seed| play(Scenario { seed, ..scenario.clone() }, 1000, 2).unwrap())
 }
 
 #[test]
@@ -61,8 +58,8 @@ fn with_collectors_dead_leaders_are_skipped_ahead_and_no_vote_goes_to_all() {
     (scenario.crash_percent, scenario.drain_seconds) = (15.0, 3.0);
     let forecast = play(scenario, 1000, 2).unwrap();
     assert!(forecast.passed() && forecast.honest_leaders_skipped_in_a_row == 0, "{forecast}");
-    let counted = |counter| forecast.to_string().contains(counter);
-    assert!(counted("skipped_ahead") && !counted("collectors_bypassed"), "{forecast}");
+    assert!(forecast.count(Counter::SkippedAhead) > 0, "{forecast}");
+    assert!(forecast.count(Counter::CollectorsBypassed) == 0, "{forecast}");
 }
 
 #[test]
@@ -71,7 +68,7 @@ fn a_coming_leader_whose_words_are_lost_is_hailed_and_not_skipped_ahead() {
     (scenario.validators, scenario.rate, scenario.seconds) = (100, 50.0, 15.0);
     scenario.profile.loss_percent = 25.0;
     let forecast = play(scenario, 1000, 2).unwrap();
-    assert!(forecast.passed() && !forecast.to_string().contains("skipped_ahead"), "{forecast}");
+    assert!(forecast.passed() && forecast.count(Counter::SkippedAhead) == 0, "{forecast}");
 }
 
 #[test]
@@ -94,17 +91,20 @@ fn no_honest_leader_is_skipped_when_a_fifth_is_down_and_the_liars_begin_to_sign_
 #[test]
 fn a_slow_third_trails_and_does_not_set_the_size_of_blocks() {
     let forecast = play(scenario("forecast-slow-third.toml"), 1000, 2).unwrap();
-    let count = |name| forecast.figures["counters"][name].as_u64().unwrap_or(0);
-    assert!(forecast.passed() && count("trailed") == 7 && count("blocks_throttled") < 8, "{forecast}");
+    let count = |counter| forecast.count(counter);
+    assert!(
+        forecast.passed() && count(Counter::Trailed) == 7 && count(Counter::BlocksThrottled) < 8,
+        "{forecast}"
+    );
 }
 
 #[test]
 fn one_burst_of_loss_does_not_keep_blocks_small() {
-    let scenario = Some(Path::new(env!("CARGO_MANIFEST_DIR")).join("../../scenarios/forecast-accident.toml"));
+    let scenario = Some(path("forecast-accident.toml"));
     let forecast = play(Flags { scenario, ..Flags::default() }.scenario().unwrap(), 1000, 2).unwrap();
-    let count = |name| forecast.figures["counters"][name].as_u64().unwrap_or(0);
-    let has_bitten = count("congestion_from_heavy_loss") + count("congestion_from_late_loss") > 12;
-    assert!(has_bitten && forecast.passed() && count("blocks_throttled") <= 6, "{forecast}");
+    let count = |counter| forecast.count(counter);
+    let has_bitten = count(Counter::CongestionFromHeavyLoss) + count(Counter::CongestionFromLateLoss) > 12;
+    assert!(has_bitten && forecast.passed() && count(Counter::BlocksThrottled) <= 6, "{forecast}");
 }
 
 #[test]
@@ -133,22 +133,27 @@ fn a_backlog_does_not_bring_an_overload_back_on_a_line_that_drops_without_queuei
     let scenario = Scenario { validators: 8, load: load.to_vec(), ..scenario("burst-shared.toml") };
     let forecast = play(scenario, 1000, 2).unwrap();
     let skipped = forecast.figures["honest_slots_skipped_percent"].as_f64().unwrap();
-    let has_bitten = forecast.to_string().contains("Machines dropped");
+    let has_bitten = forecast.dropped > 0;
     assert!(has_bitten && forecast.unanswered == 0 && skipped < 20.0, "{forecast}");
 }
 
-/// Seeds 1 to 4, on the scenario's own machines.
-fn as_written(scenario: Scenario) -> impl Iterator<Item = Forecast> {
+/// On the scenario's own machines.
+fn as_written(seeds: impl IntoIterator<Item = u64>, scenario: Scenario) -> std::vec::IntoIter<Forecast> {
     let options = Options { threads: 1.try_into().ok(), ..Options::default() };
-    (1..=4).map(move |seed| forecast::run(Scenario { seed, ..scenario.clone() }, &options).unwrap())
+    on_seeds(seeds, |seed| forecast::run(Scenario { seed, ..scenario.clone() }, &options).unwrap())
+}
+
+/// The most honest leaders in a row that were skipped, in each.
+fn leaders_skipped(forecasts: impl Iterator<Item = Forecast>) -> Vec<usize> {
+    forecasts.map(|it| it.honest_leaders_skipped_in_a_row).collect()
 }
 
 #[test]
 fn a_sudden_overload_costs_no_two_leaders_in_a_row() {
-    for forecast in as_written(scenario("thin-links.toml")) {
-        let skipped = forecast.honest_leaders_skipped_in_a_row;
-        assert!(skipped < 2, "{skipped} leaders in a row were skipped");
-    }
+    let skipped = leaders_skipped(as_written(1..=24, scenario("thin-links.toml")));
+    assert!(skipped.iter().all(|&it| it <= 3), "far worse than is known: {skipped:?} leaders in a row");
+    assert_missed_only_under(&[3], &skipped[..4], |&it| it < 2);
+    assert_missed_only_under(&[1, 3], &skipped, |&it| it < 2);
 }
 
 #[test]
@@ -156,12 +161,10 @@ fn the_blocks_that_begin_an_overload_of_a_shared_line_are_final_in_one_round() {
     let load = [(8.0, 900.0), (4.0, 6000.0), (4.0, 300.0)].map(|(seconds, rate)| Step { seconds, rate });
     let scenario =
         Scenario { validators: 8, load: load.to_vec(), drain_seconds: 1.0, ..scenario("burst-shared.toml") };
-    let options = Options { threads: 2.try_into().ok(), ..Options::default() };
-    let play = |seed| forecast::run(Scenario { seed, ..scenario.clone() }, &options).unwrap();
-    for (seed, forecast) in (1..).zip(on_each_seed(play)) {
-        let percent = forecast.figures["one_round_percent"].as_f64().unwrap();
-        assert!(percent >= 100.0, "in seed {seed}, only {percent}% of the blocks were final in one round");
-    }
+    let percent = |it: Forecast| it.figures["one_round_percent"].as_f64().unwrap();
+    let percents = Vec::from_iter(as_written(1..=24, scenario).map(percent));
+    assert!(percents.iter().all(|&it| it >= 80.0), "far worse than is known: {percents:.1?}%");
+    assert_missed_only_under(&[3], &percents, |&it| it >= 100.0);
 }
 
 /// The line carries about 330 transfers a block, and the load takes 280 of them.
@@ -179,29 +182,26 @@ fn long_backlog_on_a_line_with_little_room() -> Scenario {
 
 #[test]
 fn a_long_backlog_does_not_bring_an_overload_back_on_a_line_with_little_room() {
-    for forecast in as_written(long_backlog_on_a_line_with_little_room()) {
+    for forecast in as_written(1..=4, long_backlog_on_a_line_with_little_room()) {
         let percent = forecast.figures["honest_slots_skipped_percent"].as_f64().unwrap();
         assert!(percent <= 8.0, "{percent}% of the slots were skipped");
     }
 }
 
-/// A known issue. Any change to the validator shifts a seed's run, so it goes on until the first that misses.
+/// A known issue.
 #[test]
 #[should_panic(expected = "the overload came back")]
 fn a_long_backlog_brings_an_overload_back_in_no_seed() {
-    let options = Options { threads: 1.try_into().ok(), ..Options::default() };
-    for seed in [6, 17, 18].into_iter().chain(19..=39) {
-        let scenario = Scenario { seed, ..long_backlog_on_a_line_with_little_room() };
-        let forecast = forecast::run(scenario, &options).unwrap();
-        let percent = forecast.figures["honest_slots_skipped_percent"].as_f64().unwrap();
-        let in_a_row = forecast.honest_leaders_skipped_in_a_row;
-        let skipped = format!("{percent}% of the slots were skipped, and {in_a_row} leaders in a row");
-        assert!(
-            percent <= 12.0 && in_a_row <= 4 && forecast.unanswered == 0,
-            "far worse than is known: {skipped}"
-        );
-        assert!(percent <= 8.0 && in_a_row < 2, "the overload came back: {skipped}");
-    }
+    let skips = |it: Forecast| {
+        assert!(it.unanswered == 0, "far worse than is known: {it}");
+        (it.figures["honest_slots_skipped_percent"].as_f64().unwrap(), it.honest_leaders_skipped_in_a_row)
+    };
+    let seeds = [6].into_iter().chain(17..=39);
+    let skips = Vec::from_iter(as_written(seeds, long_backlog_on_a_line_with_little_room()).map(skips));
+    let are_within = |percent, in_a_row| skips.iter().all(|it| it.0 <= percent && it.1 <= in_a_row);
+    let skipped = format!("the percent of slots skipped, and the leaders in a row: {skips:.1?}");
+    assert!(are_within(12.0, 4), "far worse than is known: {skipped}");
+    assert!(are_within(8.0, 1), "the overload came back: {skipped}");
 }
 
 #[test]
@@ -210,7 +210,7 @@ fn a_chain_that_had_room_to_spare_carries_more_than_its_usual_load_after_an_over
     let mut scenario = Scenario { validators: 8, load: load.to_vec(), ..scenario("burst-shared.toml") };
     scenario.forecast.as_mut().unwrap().machine_mbit = Some(100);
     let forecast = play(scenario, 1000, 2).unwrap();
-    assert!(forecast.to_string().contains("Machines dropped") && forecast.unanswered == 0, "{forecast}");
+    assert!(forecast.dropped > 0 && forecast.unanswered == 0, "{forecast}");
 }
 
 #[test]
@@ -355,9 +355,7 @@ fn a_backlog_that_is_too_much_for_the_line_does_not_expire() {
     assert!(unanswered == 0, "{unanswered} transfers expired");
 }
 
-/// A known issue. It goes on until the first seed that misses.
 #[test]
-#[should_panic(expected = "the flood has cost")]
 fn a_flood_of_short_lived_transfers_after_an_outage_costs_no_two_leaders_in_a_row() {
     let load = [(16.0, 200.0), (10.0, 3000.0)].map(|(seconds, rate)| Step { seconds, rate }).to_vec();
     let line = Machines {
@@ -374,29 +372,33 @@ fn a_flood_of_short_lived_transfers_after_an_outage_costs_no_two_leaders_in_a_ro
         drain_seconds: 1.0,
         ..long_stall(5.0)
     };
-    let options = Options { threads: 1.try_into().ok(), ..Options::default() };
-    for seed in 1..=24 {
-        let forecast = forecast::run(Scenario { seed, ..scenario.clone() }, &options).unwrap();
-        let skipped = forecast.honest_leaders_skipped_in_a_row;
-        assert!(skipped <= 4, "far worse than is known: {skipped} leaders in a row");
-        assert!(skipped < 2, "the flood has cost {skipped} leaders in a row");
-    }
+    let skipped = leaders_skipped(as_written(1..=24, scenario));
+    assert!(skipped.iter().all(|&it| it <= 4), "far worse than is known: {skipped:?} leaders in a row");
+    assert_missed_only_under(&[1], &skipped, |&it| it < 2);
 }
 
 #[test]
 fn transfers_that_are_about_to_expire_do_not_swamp_the_slower_half() {
     let fault = Fault::Slow { validators: Who::Percent(50.0), us_per_transfer: 3_000 };
     let faults = vec![Timed { at_s: 3.0, outside: false, fault }];
-    for forecast in as_written(Scenario { faults, rate: 1500.0, drain_seconds: 1.0, ..long_stall(0.0) }) {
-        let skipped = forecast.honest_leaders_skipped_in_a_row;
-        assert!(skipped < 2, "{skipped} leaders in a row were skipped");
-    }
+    let scenario = Scenario { faults, rate: 1500.0, drain_seconds: 1.0, ..long_stall(0.0) };
+    let skipped = leaders_skipped(as_written(1..=4, scenario));
+    assert!(skipped.iter().all(|&it| it <= 3), "far worse than is known: {skipped:?} leaders in a row");
+    assert_missed_only_under(&[3], &skipped, |&it| it < 2);
+}
+
+/// Without `cores` an inbox has no bound, and a flood's queue grows without end. So this holds only with these leaders.
+#[test]
+fn empty_forwards_cost_a_leader_nothing() {
+    let scenario = Scenario { validators: 7, seconds: 15.0, protocol: 1, ..scenario("empty-forwards.toml") };
+    let forecast = play(scenario, 1000, 2).unwrap();
+    assert!(forecast.passed(), "{forecast}");
 }
 
 #[test]
-fn empty_forwards_cost_a_leader_nothing() {
-    let scenario = Scenario { validators: 7, seconds: 15.0, ..scenario("empty-forwards.toml") };
-    let forecast = play(scenario, 1000, 2).unwrap();
+fn empty_forwards_cost_no_leader_its_window_where_inboxes_overflow_as_a_nodes_do() {
+    let forecast = Some(Machines { cores: Some(8.0), ..Machines::default() });
+    let forecast = play(Scenario { forecast, ..read("empty-forwards.toml", None) }, 1000, 2).unwrap();
     assert!(forecast.passed(), "{forecast}");
 }
 
@@ -430,7 +432,7 @@ fn leaders_make_smaller_blocks_for_slow_machines_and_only_for_those() {
         let options = Options { slowdown: Some(slowdown), threads, ..Options::default() };
         let forecast = forecast::run(scenario, &options).unwrap();
         assert!(forecast.passed(), "{forecast}");
-        assert_eq!(forecast.to_string().contains("blocks_throttled"), throttled, "{forecast}");
+        assert_eq!(forecast.count(Counter::BlocksThrottled) > 0, throttled, "{forecast}");
     }
 }
 
@@ -439,14 +441,14 @@ fn long_wires_are_not_taken_for_overload() {
     let mut scenario = Scenario { validators: 8, rate: 10_000.0, seconds: 5.0, ..scenario("baseline.toml") };
     scenario.profile.rtt_ms.iter_mut().flatten().for_each(|round_trip| *round_trip += 200.0);
     let forecast = play(scenario, 1000, 1).unwrap();
-    assert!(forecast.unanswered == 0 && !forecast.to_string().contains("blocks_throttled"), "{forecast}");
+    assert!(forecast.unanswered == 0 && forecast.count(Counter::BlocksThrottled) == 0, "{forecast}");
 }
 
 #[test]
 fn a_leader_that_waits_for_the_last_moment_forces_a_fetch_and_still_breaks_no_slot() {
     let forecast =
         play(Scenario { validators: 9, seconds: 25.0, ..scenario("last-moment.toml") }, 1000, 1).unwrap();
-    let has_bitten = forecast.slot_certified_max_ms > 880 && forecast.to_string().contains("blocks_fetched");
+    let has_bitten = forecast.slot_certified_max_ms > 880 && forecast.count(Counter::BlocksFetched) > 0;
     assert!(forecast.passed() && has_bitten, "{forecast}");
 }
 
@@ -466,7 +468,7 @@ fn liars_who_lead_in_a_row_put_off_the_outcome_and_not_the_certificate() {
 fn a_leader_that_resigns_only_after_all_have_waited_breaks_no_slot() {
     let forecast =
         play(Scenario { validators: 16, seconds: 15.0, ..scenario("loiter.toml") }, 1000, 1).unwrap();
-    let has_bitten = forecast.slot_certified_max_ms > 600 && forecast.to_string().contains("timeouts");
+    let has_bitten = forecast.slot_certified_max_ms > 600 && forecast.count(Counter::Timeouts) > 0;
     assert!(forecast.passed() && has_bitten && forecast.slot_certified_max_ms <= 2000, "{forecast}");
 }
 
@@ -488,7 +490,7 @@ fn a_last_slice_that_waits_for_a_height_to_come_costs_no_slot_and_no_honest_lead
         [("false-end.toml", 9), ("last-moment-numbers.toml", 9), ("future-numbers.toml", 10)]
     {
         let forecast = play(Scenario { validators, ..scenario(name) }, 1000, 1).unwrap();
-        assert!(forecast.passed() && forecast.to_string().contains("blocks_fetched"), "{name}: {forecast}");
+        assert!(forecast.passed() && forecast.count(Counter::BlocksFetched) > 0, "{name}: {forecast}");
     }
 }
 
@@ -497,13 +499,13 @@ fn liars_who_relay_two_fifths_of_the_pieces_under_a_cap_cost_neither_room_nor_a_
     let scenario = Scenario { validators: 40, seconds: 8.0, ..scenario("mislead-capped.toml") };
     let forecast = play(scenario, 1000, 2).unwrap();
     assert!(forecast.passed() && forecast.honest_leaders_skipped_in_a_row == 0, "{forecast}");
-    assert!(!forecast.to_string().contains("blocks_throttled"), "{forecast}");
+    assert!(forecast.count(Counter::BlocksThrottled) == 0, "{forecast}");
 }
 
 #[test]
 fn false_slices_for_a_whole_window_cost_the_next_leader_one_fetch_and_not_four_in_turn() {
     let forecast = play(Scenario { validators: 9, ..scenario("rush.toml") }, 1000, 1).unwrap();
-    assert!(forecast.passed() && forecast.to_string().contains("blocks_fetched"), "{forecast}");
+    assert!(forecast.passed() && forecast.count(Counter::BlocksFetched) > 0, "{forecast}");
     assert!(forecast.slot_certified_max_ms < 700, "{forecast}");
 }
 
@@ -514,7 +516,7 @@ fn a_block_that_only_the_next_leader_is_shown_keeps_no_transfer_out_of_its_windo
         scenario.groups[0].lie = Some(lie);
         play(scenario, 1000, 1).unwrap()
     });
-    assert!(mirage.to_string().contains("blocks_fetched"), "{mirage}");
+    assert!(mirage.count(Counter::BlocksFetched) > 0, "{mirage}");
     assert!(mirage.p99_ms < censor.p99_ms + 200, "{mirage}{censor}");
 }
 
@@ -525,7 +527,7 @@ fn a_leader_that_starts_early_cannot_bury_the_end_of_the_block_before_its_own() 
         let scenario = Scenario { validators: 16, seconds: 15.0, seed, ..scenario("forestall.toml") };
         let forecast = play(scenario, 1000, 1).unwrap();
         assert!(forecast.passed() && forecast.slot_certified_max_ms < 600, "{forecast}");
-        forecast.to_string().contains("checks_abandoned")
+        forecast.count(Counter::ChecksAbandoned) > 0
     };
     assert!((1..=16).any(is_struck));
 }
@@ -534,7 +536,7 @@ fn a_leader_that_starts_early_cannot_bury_the_end_of_the_block_before_its_own() 
 fn the_checks_of_a_skipped_window_cost_the_next_leader_nothing() {
     let forecast =
         play(Scenario { validators: 16, seconds: 30.0, ..scenario("bury.toml") }, 1000, 1).unwrap();
-    assert!(forecast.passed() && forecast.to_string().contains("checks_abandoned"), "{forecast}");
+    assert!(forecast.passed() && forecast.count(Counter::ChecksAbandoned) > 0, "{forecast}");
 }
 
 #[test]
@@ -551,6 +553,22 @@ fn a_partition_stops_the_chain_and_is_not_counted_against_it() {
     assert!(forecast.p99_ms > 6500, "{forecast}");
 }
 
+/// `b` hears nothing until the heal, whether it is the one that is cut off or is on the side that carries on.
+#[test]
+fn a_partition_excuses_only_the_leaders_that_it_cuts_off() {
+    let skipped_percent = |side: &str| {
+        let cut = Fault::Partition { sides: vec![Who::Group(side.into()), Who::Rest], one_way: false };
+        let deaf = Fault::Degrade { validators: Who::Group("b".into()), delay_ms: 0.0, loss_percent: 100.0 };
+        let faults = [(2.0, cut), (2.0, deaf), (40.0, Fault::Heal)];
+        let faults = faults.map(|(at_s, fault)| Timed { at_s, outside: false, fault }).to_vec();
+        let mut scenario = Scenario { faults, rate: 20.0, seconds: 45.0, ..short_cuts(Who::Rest) };
+        scenario.groups.retain(|group| group.lie.is_none());
+        play(scenario, 1000, 1).unwrap().figures["honest_slots_skipped_percent"].as_f64().unwrap()
+    };
+    let [cut_off, connected] = ["b", "a"].map(skipped_percent);
+    assert!(cut_off == 0.0 && connected > 0.0, "{cut_off}% and {connected}% were counted as skipped");
+}
+
 #[test]
 fn machines_that_are_too_slow_drop_datagrams() {
     for (rate, drops) in [(100_000, false), (2_000, true)] {
@@ -560,7 +578,7 @@ fn machines_that_are_too_slow_drop_datagrams() {
         let options =
             Options { per_machine, machine_datagrams_per_s: Some(rate), threads, ..Options::default() };
         let forecast = forecast::run(scenario, &options).unwrap();
-        assert_eq!(forecast.to_string().contains("Machines dropped"), drops, "{forecast}");
+        assert_eq!(forecast.dropped > 0, drops, "{forecast}");
     }
 }
 
@@ -581,12 +599,9 @@ fn badly_signed_words_cost_no_honest_leader_its_window_on_two_workers() {
     let mut scenario = Scenario { forecast, workers: Some(2), ..scenario("baseline.toml") };
     (scenario.validators, scenario.rate, scenario.seconds, scenario.drain_seconds) = (100, 50.0, 8.0, 2.0);
     (scenario.crash_percent, scenario.byzantine_percent, scenario.lie) = (20.0, 19.0, Some(Lie::Perjure));
-    let options = Options { threads: 2.try_into().ok(), ..Options::default() };
-    for forecast in
-        on_each_seed(|seed| forecast::run(Scenario { seed, ..scenario.clone() }, &options).unwrap())
-    {
-        assert!(forecast.honest_leaders_skipped_in_a_row == 0, "an honest leader was skipped");
-    }
+    let skipped = leaders_skipped(as_written(1..=24, scenario));
+    assert!(skipped.iter().all(|&it| it <= 1), "far worse than is known: {skipped:?} leaders in a row");
+    assert_missed_only_under(&[3], &skipped, |&it| it == 0);
 }
 
 #[test]
@@ -600,10 +615,8 @@ fn a_window_takes_two_slow_syncs_and_not_three() {
 
 #[test]
 fn validators_that_saw_different_leaders_fail_still_make_blocks_final() {
-    let [discord, hiccups] = ["discord.toml", "hiccups.toml"].map(|name| {
-        let scenario = Some(Path::new(env!("CARGO_MANIFEST_DIR")).join("../../scenarios").join(name));
-        play(Flags { scenario, ..Flags::default() }.scenario().unwrap(), 1000, 1).unwrap()
-    });
+    let [discord, hiccups] =
+        ["discord.toml", "hiccups.toml"].map(|name| play(read(name, None), 1000, 1).unwrap());
     assert!(discord.passed(), "{discord}");
     // While its faults last, under 60% of the stake is well. That limit is a known miss, which `suite` shows.
     let mut others = hiccups.expectations.iter().filter(|it| it.key != "slot_final_max_ms");
@@ -614,14 +627,16 @@ fn validators_that_saw_different_leaders_fail_still_make_blocks_final() {
 fn the_backlog_of_a_partition_costs_no_leader_its_window() {
     let forecast =
         play(Scenario { validators: 16, seed: 2, ..scenario("forecast-tight-heal.toml") }, 1000, 1).unwrap();
-    assert!(forecast.passed(), "{forecast}");
+    let is_as_known = forecast.unanswered == 0 && forecast.honest_leaders_skipped_in_a_row <= 3;
+    assert!(is_as_known, "far worse than is known: {forecast}");
+    assert_missed_only_under(&[3], &[(&forecast.violations, &forecast.expectations)], |_| forecast.passed());
 }
 
 #[test]
 fn liars_who_lead_in_a_row_make_no_honest_block_smaller() {
     let scenario = Scenario { validators: 20, rate: 1000.0, seconds: 20.0, ..scenario("smother.toml") };
     for forecast in forecasts(scenario) {
-        assert!(!forecast.to_string().contains("blocks_throttled"), "blocks had a lower limit");
+        assert!(forecast.count(Counter::BlocksThrottled) == 0, "blocks had a lower limit");
     }
 }
 
@@ -665,7 +680,7 @@ fn liars_with_most_of_the_keys_leave_no_transfer_unanswered_on_such_machines() {
 fn a_very_small_validator_catches_up_beside_liars_who_drain_the_share() {
     let scenario = Scenario { validators: 8, seconds: 63.0, ..scenario("forecast-drain-small.toml") };
     for forecast in forecasts(scenario) {
-        assert!(forecast.to_string().contains("1 caught up"), "it has not caught up");
+        assert!(forecast.caught_up == 1, "it has not caught up");
     }
 }
 
@@ -676,7 +691,10 @@ fn liars_who_forge_gaps_in_a_small_committee_make_no_block_smaller() {
     let mut scenario = Scenario { validators: 16, forecast, ..scenario("mislead.toml") };
     (scenario.rate, scenario.seconds, scenario.drain_seconds) = (5000.0, 20.0, 4.0);
     (scenario.groups[0].lie, scenario.profile.loss_percent) = (Some(Lie::Drip), 6.0);
-    for forecast in forecasts(scenario) {
-        assert!(!forecast.to_string().contains("blocks_throttled"), "blocks had a lower limit");
-    }
+    let throttled = Vec::from_iter(forecasts(scenario).map(|it| it.count(Counter::BlocksThrottled)));
+    assert!(
+        throttled.iter().all(|&it| it <= 20),
+        "far worse than is known: {throttled:?} blocks were smaller"
+    );
+    assert_missed_only_under(&[3], &throttled, |&it| it == 0);
 }

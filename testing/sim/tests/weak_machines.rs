@@ -6,6 +6,7 @@ use std::path::Path;
 use serde_json::json;
 use tidewater_scenario::Flags;
 use tidewater_sim::forecast::{self, Forecast, Options};
+use tidewater_validator::Counter;
 
 /// Ten validators on five continents, and `more`. A file `machines.json` lies beside the scenario.
 fn try_to_play(more: &str, machines: &str, threads: usize) -> anyhow::Result<Forecast> {
@@ -66,8 +67,8 @@ fn robbed(tenths: u32) -> Forecast {
 #[test]
 fn a_starved_minority_resigns_its_windows_ahead_of_time() {
     let forecast = robbed(3);
-    let has = |counter| forecast.figures["counters"].get(counter).is_some();
-    assert!(forecast.passed() && !has("timeouts") && !has("trailed"), "{forecast}");
+    let has = |counter| forecast.count(counter) > 0;
+    assert!(forecast.passed() && !has(Counter::Timeouts) && !has(Counter::Trailed), "{forecast}");
     assert!((2.0..12.0).contains(&figure(&forecast, "/windows_resigned")), "{forecast}");
     assert_eq!(figure(&forecast, "/windows_skipped"), 0.0, "{forecast}");
 }

@@ -222,6 +222,19 @@ fn play_a_suite(scenario: &str) {
     assert_eq!(Lab::start(dir.path(), "suite --dir . nothing").status(), Some(2));
 }
 
+#[test]
+fn the_suite_plays_a_pinned_scenario_under_another_protocol_only_if_asked() {
+    let dir = folder("protocol = 1\nvalidators = 4\nseconds = 1\nforecast = {}");
+    for (flag, protocol) in [("", 1), (" --protocol 3", 3)] {
+        assert_eq!(
+            Lab::start(dir.path(), &format!("suite --dir . --memory-gb 8 --out out{flag}")).status(),
+            Some(0)
+        );
+        let report = fs::read(dir.path().join("out/scenario/report.json")).unwrap();
+        assert_eq!(serde_json::from_slice::<Value>(&report).unwrap()["protocol"], protocol);
+    }
+}
+
 /// The regions are not apart, so without weak machines the median is under a slot.
 #[test]
 fn stolen_time_and_slow_syncs_each_slow_a_run() {

@@ -47,6 +47,7 @@ impl Figures<'_> {
         let [bytes, datagrams] = received::per_transfer(&steady, self.receipts(&load));
         let mut figures = json!({
             "seed": plan.scenario.seed,
+            "protocol": plan.scenario.protocol,
             "validators": plan.roles.len(),
             "forecast": self.stage.machines,
             "p99_settled_ms": self.waits(&(settled..self.run.end), |_| true).percentile_ms(99.0),
@@ -68,7 +69,7 @@ impl Figures<'_> {
             "connected_leaders_skipped_in_a_row": slots::honest_leaders_skipped(self.rows).1,
             "received_bytes_per_transfer": bytes,
             "received_datagrams_per_transfer": datagrams,
-            "counters": counters(self.diaries).collect::<BTreeMap<_, _>>(),
+            "counters": BTreeMap::from_iter(counters(self.diaries).into_iter().map(|(it, count)| (it.name(), count))),
         });
         let windows = json!(slots::windows(self.rows));
         windows.as_object().into_iter().flatten().for_each(|(key, count)| figures[key] = count.clone());

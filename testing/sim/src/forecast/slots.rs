@@ -10,7 +10,8 @@ use tidewater_scenario::stake::TOTAL_STAKE;
 
 use super::diary::{Diary, Milestones};
 use super::stage::Stage;
-use super::{MS, Nanos, SECOND, uplink};
+use super::uplink::{self, Split};
+use super::{MS, Nanos, SECOND};
 
 /// The promise of two seconds.
 pub(super) const LONGEST_SLOT_MS: u64 = 2_000;
@@ -76,10 +77,10 @@ pub(super) fn rows(stage: &Stage, diaries: &[Diary], run: &Range<Nanos>) -> Vec<
         stage.finals.read().iter().map(|it| (it.block.id().slot, it.block.header().transfers)).collect();
     let at = |id: ValidatorId, slot| diaries[usize::from(id)].slots.get(&slot).copied().unwrap_or_default();
     // No time is promised while the network is split.
-    let splits = uplink::splits(&stage.plan.faults, run.start);
+    let splits = uplink::splits(&stage.plan, run.start);
     let while_whole = |from: Nanos, to: Option<Nanos>| {
         let to = to.unwrap_or(run.end);
-        let healed = splits.iter().filter(|split| split.start <= to).map(|split| split.end);
+        let healed = splits.iter().filter(|it| it.during.start <= to).map(|it| it.during.end);
         to.saturating_sub(healed.fold(from, Nanos::max))
     };
     let (mut starts, mut window_start, mut rows) = (vec![0; stage.steady.len()], 0, Vec::new());
@@ -108,8 +109,10 @@ pub(super) fn rows(stage: &Stage, diaries: &[Diary], run: &Range<Nanos>) -> Vec<
         window_start = if Window::starts_at(slot) { start } else { window_start };
         // At one who was cut off, the slots that the others have skipped meanwhile start only after the heal.
         let first_certified = seen.iter().filter_map(|it| it.certified).min().unwrap_or(run.end);
-        let was_cut_off = |split: &Range<Nanos>| {
-            split.contains(&first_certified) && at(leader_id, slot).certified.is_none_or(|it| it >= split.end)
+        let was_cut_off = |Split { during, cut_off }: &Split| {
+            cut_off.contains(leader_id)
+                && during.contains(&first_certified)
+                && at(leader_id, slot).certified.is_none_or(|it| it >= during.end)
         };
         let yielded = diaries[usize::from(leader_id)].yielded.get(&Window::of(slot)).copied();
         let present = diaries[usize::from(leader_id)].was_present(start)
@@ -117,7 +120,7 @@ pub(super) fn rows(stage: &Stage, diaries: &[Diary], run: &Range<Nanos>) -> Vec<
             // It resigns during the window before.
             && (blocks.contains_key(&slot) || !is_spared(leader_id, window_start.saturating_sub(STALL_MS * MS), start))
             && (blocks.contains_key(&slot) || !splits.iter().any(was_cut_off))
-            && !splits.iter().any(|split| split.start <= start + SECOND && window_start < split.end);
+            && !splits.iter().any(|it| it.during.start <= start + SECOND && window_start < it.during.end);
         let row = Row {
             slot,
             leader_id,

@@ -6,6 +6,8 @@ use std::ops::Range;
 use tidewater_chain::{ValidatorId, ValidatorSet};
 use tidewater_scenario::Machines;
 use tidewater_scenario::fault::{Fault, Timed};
+use tidewater_scenario::plan::Plan;
+use tidewater_scenario::stake::TOTAL_STAKE;
 
 use super::inbox::Buffer;
 use super::link::{Arrival, Departure, Mail, Shared, wire_bytes};
@@ -142,10 +144,22 @@ impl Wires {
     }
 }
 
-/// When the network was split, in a run whose load began at `start`.
-pub(super) fn splits(faults: &[Timed], start: Nanos) -> Vec<Range<Nanos>> {
+/// A partition, until the next heal.
+pub(super) struct Split {
+    pub(super) during: Range<Nanos>,
+    /// Those on a side that has too little stake to certify anything.
+    pub(super) cut_off: ValidatorSet,
+}
+
+/// The partitions of a run whose load began at `start`.
+pub(super) fn splits(plan: &Plan, start: Nanos) -> Vec<Split> {
     let at = |timed: &Timed| start + super::nanos(timed.at_s);
-    let partitions = faults.iter().filter(|timed| matches!(timed.fault, Fault::Partition { .. }));
-    let heals = || faults.iter().filter(|timed| timed.fault == Fault::Heal).map(at);
-    partitions.map(at).map(|from| from..heals().find(|&heal| heal >= from).unwrap_or(Nanos::MAX)).collect()
+    let heals = || plan.faults.iter().filter(|timed| timed.fault == Fault::Heal).map(at);
+    let split = |timed: &Timed| {
+        let Fault::Partition { sides, .. } = &timed.fault else { return None };
+        let small = sides.iter().filter(|side| plan.stake_of(side.iter().copied()) * 5 < TOTAL_STAKE * 3);
+        let until = heals().find(|&heal| heal >= at(timed)).unwrap_or(Nanos::MAX);
+        Some(Split { during: at(timed)..until, cut_off: small.flatten().copied().collect() })
+    };
+    plan.faults.iter().filter_map(split).collect()
 }
