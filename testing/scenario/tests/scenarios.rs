@@ -3,8 +3,9 @@
 use std::fs;
 use std::path::{Path, PathBuf};
 
+use tidewater_chain::Accounts;
 use tidewater_scenario::fault::Fault;
-use tidewater_scenario::plan::{Host, Plan};
+use tidewater_scenario::plan::{Host, Plan, accounts};
 use tidewater_scenario::stake;
 use tidewater_scenario::{Flags, Scenario};
 
@@ -141,4 +142,12 @@ fn mistakes_are_named() {
         let error = format!("{:#}", plan_text(text).unwrap_err());
         assert!(error.contains(named), "{text}: {error}");
     }
+}
+
+#[test]
+fn a_plan_of_200_million_accounts_has_a_valid_genesis() {
+    let plan = plan_text("validators = 4\naccounts = 200_000_000").unwrap();
+    let count = plan.scenario.accounts + accounts::SPARE;
+    let supply = count * accounts::balance(&plan.scenario);
+    plan.new_chain(Accounts { count, supply, ..Accounts::of([]).unwrap() }).unwrap();
 }

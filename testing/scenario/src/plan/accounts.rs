@@ -5,7 +5,7 @@ use std::path::Path;
 
 use anyhow::{Context, Result};
 use rayon::prelude::*;
-use tidewater_chain::{AccountKey, Accounts, Address, Allocation, Issuer, Parameter};
+use tidewater_chain::{AccountKey, Accounts, Address, Allocation, Issuer, MAX_ACCOUNTS, Parameter};
 
 use crate::scenario::Scenario;
 use crate::{files, seed};
@@ -23,9 +23,11 @@ pub const SPARE: u64 = 256;
 pub const ATTACKERS: u64 = 20_000;
 
 /// The least that an account may hold, short of nothing. Opening one costs that much, so a load that opens accounts
-/// needs it smaller: each sender can then open a hundred.
+/// needs it smaller: each sender can then open a hundred. With very many accounts it rises, as a genesis requires.
 pub fn least_balance(scenario: &Scenario) -> u64 {
-    if scenario.new_receivers { LEAST_BALANCE / 10 } else { LEAST_BALANCE }
+    let usual = if scenario.new_receivers { LEAST_BALANCE / 10 } else { LEAST_BALANCE };
+    let supply = (scenario.accounts + SPARE + ATTACKERS).saturating_mul(balance(scenario));
+    usual.max(supply.div_ceil(MAX_ACCOUNTS))
 }
 
 /// What every account holds at genesis, with enough for the fees of the whole load.
