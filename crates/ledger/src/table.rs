@@ -2,15 +2,17 @@
 
 use tidewater_chain::prefetch;
 
-/// So many misses can be on their way at once.
-const AHEAD: usize = 16;
+/// Memory is asked for in bursts of so many. A prefetch holds up all that follows until its page has been looked up, so only
+/// those overlap that are a few instructions apart. See `journal/one-among-1200.md`.
+pub(crate) const BURST: usize = 32;
 
 /// Each of the `items`, with those whose memory is to be asked for before it is worked on.
 #[inline]
 pub(crate) fn ahead<T>(items: &[T]) -> impl Iterator<Item = (&T, &[T])> {
     items.iter().enumerate().map(move |(place, item)| {
-        let first = if place == 0 { 0 } else { place + AHEAD };
-        (item, items.get(first..items.len().min(place + AHEAD + 1)).unwrap_or_default())
+        let burst =
+            || items.get(if place == 0 { 0 } else { place + BURST }..items.len().min(place + 2 * BURST));
+        (item, place.is_multiple_of(BURST).then(burst).flatten().unwrap_or_default())
     })
 }
 

@@ -1,8 +1,7 @@
 //! Adding transfers to a draft.
 //!
-//! The cost is in cache misses. So each transfer passes three stages, [`AHEAD`] transfers apart. The first asks for its accounts'
-//! places in the index, the second for all else that it will read, and only the third applies the rules. The first two
-//! change nothing but the speed.
+//! The cost is in cache misses. So for a [`BURST`] of transfers all that they will read is asked for, one table after another, and
+//! only then are the rules applied. The asking changes nothing but the speed.
 
 use std::ops::ControlFlow;
 use std::sync::Arc;
@@ -14,16 +13,15 @@ use tidewater_chain::{
 use super::{Ledger, accounts_of};
 use crate::draft::{Changes, Party};
 use crate::replay::{fingerprint, hash_of};
+use crate::table::BURST;
 use crate::{Draft, Rejection};
-
-const AHEAD: usize = 6;
 
 /// What is known of a transfer before its turn comes.
 #[derive(Clone, Copy, Default)]
 struct Lead {
     /// At the numbers of its sender and its receiver.
     guesses: [Option<AccountNumber>; 2],
-    /// Those of the guesses. Until there is a guess, that of the address.
+    /// Those of the guesses.
     hashes: [u64; 2],
     id_hash: u64,
 }
@@ -82,71 +80,53 @@ impl Ledger {
         draft.reserve(ids.len());
         let terms = (draft.is_strict, draft.last_expiry, draft.allows_nonces);
         let (own, below) = draft.layers(self.tip.height);
-        let mut leads = [Lead::default(); (2 * AHEAD + 1).next_power_of_two()];
-        let (ring, at) =
-            (leads.len(), |step: usize, lag: usize| step.checked_sub(lag).filter(|&it| it < ids.len()));
-        for step in 0..ids.len() + 2 * AHEAD {
-            transfers.get(step + AHEAD).inspect(|it| prefetch(&it.payment));
-            if let Some(place) = at(step, 0) {
-                let guesses = [guesses.next().flatten(), guesses.next().flatten()];
-                leads[place % ring] = self.first_stage(&transfers[place].payment, guesses);
+        let mut leads = [Lead::default(); BURST];
+        for (burst, (ids, some)) in ids.chunks(BURST).zip(transfers.chunks(BURST)).enumerate() {
+            let (first, leads) = (burst * BURST, &mut leads[..ids.len()]);
+            transfers[first + ids.len()..].iter().take(BURST).for_each(|it| prefetch(&it.payment));
+            for (lead, id) in leads.iter_mut().zip(ids) {
+                lead.guesses = [guesses.next().flatten(), guesses.next().flatten()];
+                lead.id_hash = hash_of(&self.keys, fingerprint(id));
             }
-            if let Some(place) = at(step, AHEAD) {
-                self.second_stage(
-                    own,
-                    below,
-                    &mut leads[place % ring],
-                    &ids[place],
-                    &transfers[place].payment,
-                );
-            }
-            if let Some(place) = at(step, 2 * AHEAD)
-                && let Err(rejection) = self.pay(
-                    (own, below),
-                    terms,
-                    &leads[place % ring],
-                    &ids[place],
-                    &transfers[place].payment,
-                )
-            {
-                on_rejected(place, rejection)?;
+            self.guess_the_rest(leads, some);
+            self.warm_up(own, below, leads, some);
+            for (place, ((lead, id), transfer)) in leads.iter().zip(ids).zip(some).enumerate() {
+                if let Err(rejection) = self.pay((own, below), terms, lead, id, &transfer.payment) {
+                    on_rejected(first + place, rejection)?;
+                }
             }
         }
         ControlFlow::Continue(())
     }
 
-    #[inline]
-    fn first_stage(&self, payment: &Payment, guesses: [Option<AccountNumber>; 2]) -> Lead {
-        let mut lead = Lead { guesses, ..Lead::default() };
-        for (side, address) in accounts_of(payment).into_iter().enumerate() {
-            if guesses[side].is_none() {
-                lead.hashes[side] = self.accounts.hash(address);
-                self.accounts.prefetch_guess(lead.hashes[side]);
+    /// Looks up the numbers that nobody has guessed.
+    fn guess_the_rest(&self, leads: &mut [Lead], transfers: &[Transfer]) {
+        let (mut unknown, mut count) = ([(0, 0, 0); 2 * BURST], 0);
+        for (place, (lead, transfer)) in leads.iter().zip(transfers).enumerate() {
+            for side in (0..2).filter(|&side| lead.guesses[side].is_none()) {
+                let hash = self.accounts.hash(accounts_of(&transfer.payment)[side]);
+                (unknown[count], count) = ((place as u8, side as u8, hash), count + 1);
             }
         }
-        lead
+        unknown[..count].iter().for_each(|&(.., hash)| self.accounts.prefetch_guess(hash));
+        for &(place, side, hash) in &unknown[..count] {
+            leads[usize::from(place)].guesses[usize::from(side)] = self.accounts.guess(hash);
+        }
     }
 
-    #[inline]
-    fn second_stage(
-        &self,
-        own: &Changes,
-        below: &[Arc<Changes>],
-        lead: &mut Lead,
-        id: &TransferId,
-        payment: &Payment,
-    ) {
-        for (guess, hash) in lead.guesses.iter_mut().zip(&mut lead.hashes) {
-            *guess = guess.or_else(|| self.accounts.guess(*hash));
-            if let Some(number) = *guess {
-                self.accounts.prefetch(number);
-                *hash = self.keys.hash_one(number);
-            }
+    fn warm_up(&self, own: &Changes, below: &[Arc<Changes>], leads: &mut [Lead], transfers: &[Transfer]) {
+        for lead in leads.iter() {
+            lead.guesses.iter().flatten().for_each(|&number| self.accounts.prefetch(number));
         }
-        lead.id_hash = hash_of(&self.keys, fingerprint(id));
-        self.replay.prefetch(lead.id_hash, payment.last_height());
-        own.prefetch(lead.id_hash, lead.hashes);
-        below.iter().for_each(|layer| layer.prefetch(lead.id_hash, lead.hashes));
+        for lead in leads.iter_mut() {
+            lead.hashes = lead.guesses.map(|it| it.map_or(0, |number| self.keys.hash_one(number)));
+        }
+        for (lead, transfer) in leads.iter().zip(transfers) {
+            self.replay.prefetch(lead.id_hash, transfer.payment.last_height());
+        }
+        for layer in std::iter::once(own).chain(below.iter().map(|it| &**it)) {
+            leads.iter().for_each(|lead| layer.prefetch(lead.id_hash, lead.hashes));
+        }
     }
 
     /// Ends a block: its fees go to the fee account.
