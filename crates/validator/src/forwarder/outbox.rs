@@ -42,19 +42,32 @@ pub(super) struct Handle {
     serial: u32,
 }
 
+/// Every tick reviews thousands, so all that a review reads lies together at the front.
 #[derive(Debug)]
+#[repr(C)]
 struct Pending {
-    transfer: Transfer,
     stage: Stage,
-    serial: u32,
-    /// Its sender's place in the tally, unless it is unpayable.
-    sender: Place,
-    /// What it was last queued as.
-    traffic: Traffic,
     /// The last window whose leader was sent it, and when. `None` while a courier has it.
     sent: Option<(Window, Time)>,
     /// The final height at which the ledger was last asked about it.
     judged_at: Height,
+    last_height: Height,
+    /// From its id. It spreads out the turns of a backlog's transfers to be judged.
+    stagger: u8,
+    /// What it was last queued as.
+    traffic: Traffic,
+    serial: u32,
+    /// Its sender's place in the tally, unless it is unpayable.
+    sender: Place,
+    transfer: Transfer,
+}
+
+impl Pending {
+    /// Whether it has had a turn to be judged since it last was, if that comes once in [`SAMPLED_ONE_IN`] blocks.
+    fn is_sampled(&self, height: Height) -> bool {
+        let turn = |height: Height| (height + Height::from(self.stagger)) / SAMPLED_ONE_IN;
+        turn(self.judged_at) < turn(height)
+    }
 }
 
 /// The sums over the pending transfers that are payable.
@@ -149,7 +162,7 @@ impl Outbox {
     /// The transfer, if it is here and has not expired by the final `height`.
     pub(super) fn find(&self, id: &TransferId, height: Height) -> Option<Handle> {
         let place = self.pending.find(id)?;
-        (self.pending[place].transfer.payment.last_height() > height).then(|| self.handle(place))
+        (self.pending[place].last_height > height).then(|| self.handle(place))
     }
 
     fn handle(&self, place: Place) -> Handle {
@@ -199,8 +212,17 @@ impl Outbox {
     ) -> Handle {
         let (serial, sender) = (self.next_serial, self.tally.senders.add(&transfer.payment));
         (self.next_serial, self.tally.waiting) = (serial.wrapping_add(1), self.tally.waiting + 1);
-        let (transfer, stage) = (*transfer, Stage::Waiting);
-        let pending = Pending { transfer, stage, serial, sender, traffic, sent: None, judged_at: height };
+        let pending = Pending {
+            stage: Stage::Waiting,
+            sent: None,
+            judged_at: height,
+            last_height: transfer.payment.last_height(),
+            stagger: id.0[0],
+            traffic,
+            serial,
+            sender,
+            transfer: *transfer,
+        };
         Handle { place: self.pending.insert(id, pending), serial }
     }
 
@@ -271,7 +293,10 @@ impl Outbox {
         mut missed: impl FnMut(Window, Time) -> bool,
         was_passed_over: impl Fn(Window, Time, Traffic) -> bool,
     ) -> Vec<Handle> {
-        let missing = self.up_for_review().into_iter().rev().filter(|&place| {
+        let places = self.up_for_review();
+        // Only in so short a loop do the cache misses overlap.
+        black_box(places.iter().fold(0, |all, &place| all ^ self.pending[place].last_height));
+        let missing = places.into_iter().rev().filter(|&place| {
             let pending = &self.pending[place];
             pending.sent.is_some_and(|(window, at)| match pending.stage {
                 Stage::Unpayable => missed(window, at),
@@ -327,18 +352,16 @@ impl Outbox {
     pub(super) fn review(&mut self, ledger: &Ledger) -> Vec<TransferId> {
         let (mut places, height) = (self.up_for_review(), ledger.tip().height);
         self.reviewed_from = places.last().copied().unwrap_or(0);
-        let one_in = if self.waiting() > REVIEWED_AT_ONCE { SAMPLED_ONE_IN } else { 1 };
+        let is_backlog = self.waiting() > REVIEWED_AT_ONCE;
         let (mut expired, mut sample, mut rest) = (Vec::new(), Vec::new(), Vec::new());
         places.retain(|&place| {
             let pending = &self.pending[place];
-            if pending.transfer.payment.last_height() <= height {
+            if pending.last_height <= height {
                 expired.push(self.remove(place));
                 return false;
             }
             if pending.stage == Stage::Waiting && pending.judged_at < height {
-                // Each has its turn once in so many blocks, and their turns are spread out.
-                let turn = |height: Height| (height + Height::from(self.pending.key(place).0[0])) / one_in;
-                if turn(pending.judged_at) < turn(height) { &mut sample } else { &mut rest }.push(place);
+                if !is_backlog || pending.is_sampled(height) { &mut sample } else { &mut rest }.push(place);
             }
             true
         });
@@ -414,7 +437,7 @@ impl Outbox {
     /// Takes out all that the blocks which a leap has passed over may hold.
     pub(super) fn on_leap(&mut self, ledger: &Ledger) -> Vec<TransferId> {
         let is_settled = |&place: &Place| {
-            let expires = self.pending[place].transfer.payment.last_height();
+            let expires = self.pending[place].last_height;
             expires <= ledger.tip().height || ledger.is_spent(self.pending.key(place), expires)
         };
         let settled = Vec::from_iter(self.pending.below(Place::MAX).filter(is_settled));

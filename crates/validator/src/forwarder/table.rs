@@ -84,15 +84,17 @@ impl<K: Hash + Eq, V> Table<K, V> {
 
     /// The places below `end` that are taken, from the highest down.
     pub(super) fn below(&self, end: Place) -> impl Iterator<Item = Place> {
-        let groups = self.taken.iter().enumerate().take((end as usize).div_ceil(GROUP)).rev();
-        let places = groups.flat_map(|(group, &(mut bits))| {
-            std::iter::from_fn(move || {
-                let bit = bits.checked_ilog2()?;
-                bits ^= 1 << bit;
-                Some((group * GROUP) as Place + bit)
-            })
-        });
-        places.skip_while(move |&place| place >= end)
+        let mut group = (end as usize / GROUP).min(self.taken.len());
+        let mut bits = self.taken.get(group).map_or(0, |bits| bits & ((1 << (end as usize % GROUP)) - 1));
+        std::iter::from_fn(move || {
+            while bits == 0 {
+                group = group.checked_sub(1)?;
+                bits = self.taken[group];
+            }
+            let bit = bits.ilog2();
+            bits ^= 1 << bit;
+            Some((group * GROUP) as Place + bit)
+        })
     }
 
     /// Gives back the memory that a flood has left unused.
