@@ -1,6 +1,5 @@
 //! The lines that `POST /v1/transfers/stream` answers with.
 
-use std::io::Write;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -62,14 +61,11 @@ impl Inclusion {
     ///
     /// It is a kilobyte of hex for every transfer, which the JSON library would copy twice and search for characters to escape.
     pub fn write_line(&self, out: &mut Vec<u8>) {
-        fn hex<const N: usize>(before: &[u8], bytes: &[u8; N], out: &mut Vec<u8>) {
-            out.extend_from_slice(before);
-            out.extend_from_slice(const_hex::Buffer::<N>::new().format(bytes).as_bytes());
-            out.push(b'"');
-        }
         let Self { id, height, index, path, signature } = self;
         hex(br#"{"type":"final","id":""#, &id.0, out);
-        write!(out, r#","height":{height},"index":{index},"path":["#).expect("memory takes any write");
+        json(br#","height":"#, height, out);
+        json(br#","index":"#, index, out);
+        out.extend_from_slice(br#","path":["#);
         for (level, node) in path.iter().enumerate() {
             hex(if level == 0 { b"\"" } else { b",\"" }, &node.0, out);
         }
@@ -94,4 +90,31 @@ pub struct Rejection {
     /// How long to wait before sending it again.
     #[serde(skip_serializing_if = "Option::is_none")]
     pub retry_after_ms: Option<u64>,
+}
+
+impl Rejection {
+    /// Appends what [`write_line`](crate::write_line) would for its [`StreamEvent::Rejected`]. An overloaded node writes little else.
+    pub fn write_line(&self, out: &mut Vec<u8>) {
+        let Self { line, id, code, retry_after_ms } = self;
+        json(br#"{"type":"rejected","line":"#, line, out);
+        if let Some(id) = id {
+            hex(br#","id":""#, &id.0, out);
+        }
+        json(br#","code":"#, code, out);
+        if let Some(wait) = retry_after_ms {
+            json(br#","retry_after_ms":"#, wait, out);
+        }
+        out.extend_from_slice(b"}\n");
+    }
+}
+
+fn hex<const N: usize>(before: &[u8], bytes: &[u8; N], out: &mut Vec<u8>) {
+    out.extend_from_slice(before);
+    out.extend_from_slice(const_hex::Buffer::<N>::new().format(bytes).as_bytes());
+    out.push(b'"');
+}
+
+fn json(before: &[u8], value: &impl Serialize, out: &mut Vec<u8>) {
+    out.extend_from_slice(before);
+    serde_json::to_writer(out, value).expect("memory takes any write");
 }

@@ -63,6 +63,19 @@ fn proof() -> FinalityProof {
 }
 
 #[test]
+fn a_rejection_writes_the_line_that_the_json_library_would() {
+    for (id, code, retry_after_ms) in
+        [(Some(Hash([7; 32])), Code::Busy, Some(400)), (None, Code::TooLarge, None)]
+    {
+        let rejection = tidewater_api::Rejection { line: u64::MAX, id, code, retry_after_ms };
+        let (mut ours, mut theirs) = (Vec::new(), Vec::new());
+        rejection.write_line(&mut ours);
+        write_line(&StreamEvent::Rejected(rejection), &mut theirs);
+        assert_eq!(String::from_utf8(ours), String::from_utf8(theirs));
+    }
+}
+
+#[test]
 fn an_inclusion_writes_the_line_that_the_json_library_would() {
     for (depth, signature) in [(0, None), (1, Some(Signature([0xab; 64]))), (17, None)] {
         let path = (0..depth).map(|level| Hash::of(&[&[level]])).collect();

@@ -1,7 +1,7 @@
 //! Submitting many transfers on one connection, with the answers flowing back as they happen.
 
 use std::sync::Arc;
-use std::time::Instant;
+use std::time::{Duration, Instant};
 use std::{io, mem};
 
 use axum::Extension;
@@ -13,13 +13,13 @@ use axum::response::Response;
 use futures_util::StreamExt;
 use futures_util::stream::{iter, unfold};
 use tidewater_api::{
-    HEARTBEAT_INTERVAL, Inclusion, NDJSON, ProofQuery, READS_BINARY_LINES, Rejection, ShortPaths,
+    Code, HEARTBEAT_INTERVAL, Inclusion, NDJSON, ProofQuery, READS_BINARY_LINES, Rejection, ShortPaths,
     StreamEvent, write_line,
 };
 use tidewater_chain::{Height, Transfer};
 use tokio::sync::mpsc;
 use tokio::task::yield_now;
-use tokio::time::{Interval, MissedTickBehavior, interval_at};
+use tokio::time::{Interval, MissedTickBehavior, interval_at, sleep};
 
 use super::lines::{Line, Lines};
 use super::server::Alongside;
@@ -34,6 +34,9 @@ const CHUNK_BYTES: usize = 48 << 10;
 const LINE_BYTES: usize = 1400;
 /// About what a header takes as JSON.
 const HEADER_BYTES: usize = 450;
+/// After a chunk of nothing but `busy`, answers are gathered for so long. A write costs as much as dozens of them, and a flood
+/// would otherwise get one for each of its own.
+const GATHERING_AFTER_BUSY: Duration = Duration::from_millis(10);
 
 /// Submit many transfers, and stream their receipts.
 ///
@@ -88,6 +91,7 @@ pub(super) async fn submit_many(
         has_short_paths,
         knows_undecided,
         is_broken: false,
+        gathers: false,
     };
     let chunks = unfold(output, async |mut output| Some((output.next_chunk().await?, output)));
     let mut response = breakable(NDJSON, iter([Ok(opening.into())]).chain(chunks));
@@ -186,6 +190,8 @@ struct Output {
     knows_undecided: bool,
     /// Whether a line has no true answer that this reader knows. A break makes it send that line again.
     is_broken: bool,
+    /// See [`GATHERING_AFTER_BUSY`].
+    gathers: bool,
 }
 
 impl Output {
@@ -195,6 +201,9 @@ impl Output {
             // The answers before it get their chance to leave.
             yield_now().await;
             return Some(Err(io::ErrorKind::ConnectionAborted.into()));
+        }
+        if mem::take(&mut self.gathers) {
+            sleep(GATHERING_AFTER_BUSY).await;
         }
         let mut chunk = Chunk::default();
         tokio::select! {
@@ -232,6 +241,7 @@ impl Output {
             next = if chunk.bytes.len() < CHUNK_BYTES { self.answers.try_recv().ok() } else { None };
         }
 
+        self.gathers = chunk.bytes.len() < CHUNK_BYTES && names.iter().all(|&it| it == Code::Busy.name());
         let metrics = &self.api.node.metrics;
         names.chunk_by(PartialEq::eq).for_each(|same| metrics.count_answers(same[0], same.len()));
         if let Some(final_at) = final_at {
@@ -255,7 +265,8 @@ impl Output {
             (Outcome::Expired, Some(id)) => StreamEvent::Expired { id },
             (Outcome::Rejected { code, retry_after }, id) => {
                 let retry_after_ms = retry_after.map(|wait| wait.as_millis() as u64);
-                StreamEvent::Rejected(Rejection { line: line.unwrap_or_default(), id, code, retry_after_ms })
+                return Rejection { line: line.unwrap_or_default(), id, code, retry_after_ms }
+                    .write_line(chunk);
             }
             (Outcome::Undecided(_), _) if !self.knows_undecided => return self.is_broken = true,
             (Outcome::Undecided(code), id) => StreamEvent::Undecided(Rejection {
