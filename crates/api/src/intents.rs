@@ -22,7 +22,7 @@ pub struct IntentStatus {
     pub total_stake: u64,
     /// The stake that those members would have after it.
     pub coming_stake: u64,
-    /// All the stake after it.
+    /// All the stake after it, or 0 if this validator cannot work that out.
     pub coming_total_stake: u64,
     /// The validators that are not known to say it.
     pub missing: Vec<u16>,
@@ -34,11 +34,11 @@ pub struct IntentStatus {
 pub enum IntentStage {
     /// Too little of the stake says it.
     Gathering,
-    /// Enough does, and it waits for something else.
+    /// Enough does, and it waits for something else. Or this validator cannot sign it, though it may still take effect.
     Waiting,
     /// Those who say it are signing it.
     Signing,
-    /// It has expired, or another change has altered its meaning. It is not signed.
+    /// It has expired, or another change has altered its meaning. Nothing more comes of this operator's word.
     Lapsed,
     /// It has taken effect. The status leaves these out.
     Enacted,

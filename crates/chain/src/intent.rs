@@ -59,6 +59,17 @@ pub enum IntentError {
     Invalid(#[from] ProposalError),
 }
 
+impl IntentError {
+    /// Whether nothing can come of the intent after `height`, not even of approvals that have been made of it.
+    pub fn is_final(&self, height: Height) -> bool {
+        match self {
+            Self::UnknownEpoch => false,
+            Self::Expired(until) => height >= until / LEASE_BLOCKS * LEASE_BLOCKS,
+            _ => true,
+        }
+    }
+}
+
 /// What a change is about. Rules that are read together are one subject.
 #[derive(PartialEq, Eq, Hash)]
 enum Subject<'a> {
@@ -132,16 +143,26 @@ impl Intent {
     /// The proposal that says the same in the latest epoch of `chain`, at `height`, and what that would lead to. It follows from
     /// the chain alone, so no restart brings back an intent that has ended. Proofs of possession are not checked.
     pub fn proposal(&self, chain: &Chain, height: Height) -> Result<(Proposal, Preview), IntentError> {
-        let mut epochs = chain.epochs().skip_while(|epoch| epoch.hash != self.written_for);
-        let first = epochs.next().ok_or(IntentError::UnknownEpoch)?;
-        let latest =
-            epochs.try_fold(first, |_, epoch| self.outlasts(&first.committee, epoch).map(|()| epoch))?;
+        let epochs = Vec::from_iter(chain.epochs().skip_while(|epoch| epoch.hash != self.written_for));
+        let (first, later) = epochs.split_first().ok_or(IntentError::UnknownEpoch)?;
+        later.iter().try_for_each(|epoch| self.outlasts(&first.committee, epoch))?;
         let expires = Self::lease_at(height);
         if expires > self.until {
             return Err(IntentError::Expired(self.until));
         }
-        let proposal = Proposal { previous: latest.hash, expires, changes: self.changes.clone() };
-        let preview = proposal.apply(chain, latest)?;
+        // It must fit every epoch since, for one that has lapsed must stay so.
+        let draft = |epoch| self.draft(chain, epoch, expires);
+        later.iter().try_fold(draft(first)?, |_, epoch| draft(epoch))
+    }
+
+    fn draft(
+        &self,
+        chain: &Chain,
+        epoch: &Epoch,
+        expires: Height,
+    ) -> Result<(Proposal, Preview), IntentError> {
+        let proposal = Proposal { previous: epoch.hash, expires, changes: self.changes.clone() };
+        let preview = proposal.apply(chain, epoch)?;
         preview.rules.require_known()?;
         let Preview { present, coming, .. } = &preview;
         let staying = present.ids().map(|id| coming.stake(id)).sum();

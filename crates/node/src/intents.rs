@@ -115,6 +115,13 @@ pub(crate) fn describe(chain: &Chain, standing: IntentStanding) -> IntentStatus 
         IntentStage::HandOver => (Stage::Waiting, "waits until leavers have handed over their shares".into()),
         IntentStage::EarlierChange => (Stage::Waiting, "waits for an earlier change to take effect".into()),
         IntentStage::Signing => (Stage::Signing, "is being signed".into()),
+        IntentStage::Unsigned(_) if intent.changes.is_empty() => {
+            (Stage::Waiting, "may take effect, and this validator would then stop; upgrade it".into())
+        }
+        IntentStage::Unsigned(why) => (
+            Stage::Waiting,
+            format!("may still take effect, though this validator signs nothing for it: {why}"),
+        ),
         IntentStage::Ended(IntentError::Enacted(epoch)) => {
             (Stage::Enacted, format!("is enacted, as epoch {epoch}"))
         }

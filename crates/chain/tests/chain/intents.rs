@@ -90,3 +90,10 @@ fn operators_who_give_the_same_changes_in_another_order_and_epoch_have_one_inten
     let proposal = |intent: &Intent| intent.proposal(&test.chain, 0).unwrap().0;
     assert_eq!((first.id(), proposal(&first)), (second.id(), proposal(&second)));
 }
+
+#[test]
+fn an_intent_that_one_epoch_could_not_enact_is_not_revived_by_the_next() {
+    let (shrunk, regrown) = (stake(1, 50), stake(1, 100));
+    assert_eq!(fate(&[admit(10, 245)], std::slice::from_ref(&shrunk)), Err(IntentError::Newcomers));
+    assert_eq!(fate(&[admit(10, 245)], &[shrunk, regrown]), Err(IntentError::Newcomers));
+}

@@ -141,12 +141,14 @@ impl Withdraw {
                 "It is off the list, but the validator still counts as ready, and signs the upgrade once the wait is over. To hold \
                  that back, {WITHHOLD}."
             ),
-            Ok(_) => format!(
+            Err(why) if why.is_final(book.height) => {
+                format!("It is off the list. Nothing was being signed for it, because {why}.")
+            }
+            _ => format!(
                 "Withdrawn. If enough of the stake had said it, the validator may have signed already, and that holds up to height \
                  {last}. The chain is at {}.",
                 book.height
             ),
-            Err(why) => format!("It is off the list. Nothing was being signed for it, because {why}."),
         };
         out.show(&words, &json!({ "id": self.id, "signed_until_at_most": last }))
     }
@@ -180,12 +182,15 @@ pub(crate) fn describe(intent: &IntentStatus, missing: &str) -> String {
     let whose = if intent.own { "This validator's intent" } else { "Other members' intent" };
     // Names are quoted and escaped already, unless the node lies.
     let words = format!("{whose} {id} ({gist}) {detail}.").replace(char::is_control, " ");
+    let coming = match coming_total_stake {
+        0 => String::new(),
+        &total => format!(", and {} of the coming", percent(*coming_stake, total)),
+    };
     match intent.stage {
         IntentStage::Lapsed | IntentStage::Enacted => words,
         _ => format!(
-            "{words} It has {} of the present stake, and {} of the coming. Missing: {missing}.",
-            percent(*stake, *total_stake),
-            percent(*coming_stake, *coming_total_stake)
+            "{words} It has {} of the present stake{coming}. Missing: {missing}.",
+            percent(*stake, *total_stake)
         ),
     }
 }

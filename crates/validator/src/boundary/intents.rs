@@ -65,7 +65,9 @@ pub enum IntentStage {
     EarlierChange,
     /// Enough of the stake has said it, and those who have now sign.
     Signing,
-    /// It will not be signed.
+    /// We cannot sign it, but it may still take effect.
+    Unsigned(IntentError),
+    /// Nothing more can come of our operator's word.
     Ended(IntentError),
 }
 
@@ -156,11 +158,16 @@ impl Matter {
             let hash = proposal.hash(&cx.chain.id());
             Draft { proposal, hash, preview, reuses_an_index, approvals: BTreeMap::new(), has_news: false }
         });
+        let stage = match draft.as_ref().err().cloned() {
+            None => IntentStage::Gathering,
+            Some(why) if origin != Origin::Peers && why.is_final(height) => IntentStage::Ended(why),
+            Some(why) => IntentStage::Unsigned(why),
+        };
         let standing = IntentStanding {
             id: intent.id(),
             intent,
             is_ours: origin != Origin::Peers,
-            stage: draft.as_ref().err().cloned().map_or(IntentStage::Gathering, IntentStage::Ended),
+            stage,
             missing: Vec::new(),
             present: (0, cx.chain.latest_epoch().committee.total()),
             coming: (0, draft.as_ref().map_or(0, |it| it.preview.coming.total())),
@@ -210,8 +217,10 @@ impl Intents {
         Some(&self.matters.get(id).filter(|it| it.is_said())?.standing.intent.changes)
     }
 
+    /// What others still intend is theirs, though our operator's word for it has ended.
     pub(super) fn lacks(&self, id: &Hash) -> bool {
-        self.widespread.contains(id) && !self.matters.contains_key(id)
+        let has_ended = |it: &Matter| matches!(it.standing.stage, IntentStage::Ended(_));
+        self.widespread.contains(id) && self.matters.get(id).is_none_or(has_ended)
     }
 }
 
@@ -358,12 +367,16 @@ impl Intents {
         }
         let (rules, is_settled) = (cx.chain.latest_epoch().rules, super::active(view) == self.drafted.0);
         for Matter { standing, origin, draft } in self.matters.values_mut() {
-            let Some(Draft { preview, reuses_an_index, .. }) = draft else { continue };
+            if let IntentStage::Ended(_) = standing.stage {
+                continue;
+            }
             let members = sayers.remove(&standing.id).unwrap_or_default();
-            let [present, coming] =
-                [&*committee, &preview.coming].map(|it| stake_of(it, members.iter().copied()));
-            (standing.present.0, standing.coming.0) = (present, coming);
+            let present = stake_of(&committee, members.iter().copied());
+            standing.present.0 = present;
             standing.missing = committee.ids().filter(|id| !members.contains(id)).collect();
+            let Some(Draft { preview, reuses_an_index, .. }) = draft else { continue };
+            let coming = stake_of(&preview.coming, members.iter().copied());
+            standing.coming.0 = coming;
             // Whoever lacks a protocol stops, and the present committee has yet to reach the boundary.
             let needed =
                 if preview.rules.protocol > rules.protocol { quorum::ONE_ROUND } else { quorum::CERTIFICATE };

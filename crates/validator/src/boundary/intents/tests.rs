@@ -1,7 +1,7 @@
 use std::ops::Range;
 
-use tidewater_chain::testing::{TestChain, validator_keys};
-use tidewater_chain::{HistoryPeaks, Parameter};
+use tidewater_chain::testing::{TestChain, entry, validator_keys};
+use tidewater_chain::{HistoryPeaks, MAX_VALIDATORS, Member, Parameter};
 
 use super::super::check::Finding;
 use super::*;
@@ -41,7 +41,9 @@ impl Stage {
     }
 
     fn hear(&mut self, peers: Range<ValidatorId>, intents: &[Hash], has_history: bool) {
-        peers.for_each(|peer| self.intents.on_word(&self.bench.cx, peer, 0, intents.into(), has_history));
+        let cx = &self.bench.cx;
+        let epoch = cx.chain.latest_epoch().number;
+        peers.for_each(|peer| self.intents.on_word(cx, peer, epoch, intents.into(), has_history));
     }
 
     fn run(&mut self, seconds: u32) -> Doings {
@@ -220,4 +222,64 @@ fn forged_approvals_are_searched_once_and_spoil_no_sum() {
     stage.approve(&intent, 8..11, |peer| peer);
     let [Finding::Sum(_, Some(approved), forgers)] = &stage.run(1).findings[..] else { panic!("no sum") };
     assert!(forgers.is_empty() && approved.verify(&stage.bench.test.chain).is_ok());
+}
+
+#[test]
+fn a_leavers_index_is_not_signed_away_while_it_may_be_handing_over() {
+    let (mut stage, size) = (Stage::new(MAX_VALIDATORS - 1), MAX_VALIDATORS as u16 - 1);
+    stage.bench.test.change(vec![Change::SetStake { member: 1, stake: 0 }]);
+    // The first newcomer gets the last index that was never used. The removal's boundary is still to come.
+    for (newcomers, needs_leavers, expected) in [
+        (1, true, IntentStage::EarlierChange),
+        (2, true, IntentStage::HandOver),
+        (2, false, IntentStage::EarlierChange),
+    ] {
+        let admit = |place| Change::Admit(Member { stake: 1, entry: entry(size + place) });
+        let intent = stage.intent((0..newcomers).map(admit).collect());
+        let id = intent.id();
+        stage.intents.on_wishes(Wishes { intents: [intent].into(), needs_leavers, ..Wishes::default() });
+        stage.run(1);
+        stage.hear(2..size, &[id], true);
+        stage.run(1);
+        assert_eq!(stage.intents.matters[&id].standing.stage, expected);
+    }
+}
+
+fn is_ended(stage: &IntentStage) -> bool {
+    matches!(stage, IntentStage::Ended(_))
+}
+
+#[test]
+fn an_intent_has_not_ended_while_its_last_approvals_hold_or_its_epoch_may_yet_be_learnt() {
+    let stage = Stage::new(4);
+    let has_ended = |intent: &Intent, height| {
+        is_ended(
+            &Matter::new(&stage.bench.cx, height, intent.clone().into(), Origin::Operator).standing.stage,
+        )
+    };
+    let intent = Intent { until: 1_100, ..stage.intent(limit(1_000)) };
+    assert_eq!(intent.proposal(&stage.bench.test.chain, 767).unwrap().0.expires, 1_024);
+    assert_eq!([768, 1_023, 1_024].map(|height| has_ended(&intent, height)), [false, false, true]);
+    assert!(!has_ended(&Intent { written_for: Hash::ZERO, ..intent }, 0));
+}
+
+#[test]
+fn what_a_fifth_of_the_stake_still_intends_is_not_shown_as_ended() {
+    let mut stage = Stage::new(10);
+    let ours = stage.intent(limit(1_000));
+    stage.bench.test.change(limit(2_000));
+    stage.give(std::slice::from_ref(&ours));
+    assert_eq!(stage.stage(), IntentStage::Ended(IntentError::Overtaken(1)));
+
+    // The others have given it again, and have one more that only a later build can decode.
+    let ids = [ours.id(), Hash([7; 32])];
+    stage.hear(1..8, &ids, true);
+    stage.run(1);
+    stage.intents.on_changes(&stage.bench.cx, ids[0], ours.changes);
+    stage.intents.on_changes(&stage.bench.cx, ids[1], Vec::new());
+    stage.run(1);
+    let shown = stage.intents.standings();
+    let shown = Vec::from_iter(shown.iter().map(|it| (it.is_ours, is_ended(&it.stage), it.present.0)));
+    assert_eq!(shown, [(false, false, 7); 2]);
+    assert!(!stage.has_signed() && stage.run(1).words.is_empty());
 }
