@@ -22,11 +22,16 @@ const SLOTS_SAT_OUT: u64 = 40;
 /// long a restart takes. Silence cannot be relied on for that, for among 1,200 it shows only after a minute.
 const CYCLE: (u64, u64) = (128, 52);
 
+/// The next turn is sought so far ahead at most.
+const HORIZON: Duration = Duration::from_secs(24 * 3600);
+
+const FOR_ITS_TURN: &str = "for its turn";
+
 /// Wait for a moment at which restarting a validator costs the chain no slot
 ///
 /// It ends with 0 when the validator is not about to lead, enough of the others are heard, and it is its turn. So every operator can
 /// run it at the same time. That takes a few minutes, and longer with a long downtime or over a fifth of the stake. It ends at once if the validator
-/// does not vote anyway.
+/// does not vote anyway, and fails at once if it has no turn before the timeout.
 #[derive(clap::Args)]
 #[command(mut_arg("endpoints", |api| api.help("The validator. Of a list, the first is asked")))]
 #[command(after_help = "Example:\n  tidewater await-restart && systemctl restart tidewater")]
@@ -48,7 +53,7 @@ impl AwaitRestart {
     pub(crate) async fn run(self, out: Output) -> Result<()> {
         let (client, node) = (self.connection.client()?, &self.connection.api.endpoints[0]);
         let (chain, began, mut said) = (client.chain(), Instant::now(), Vec::new());
-        let limit = Duration::from_secs(self.timeout);
+        let (limit, mut next_turn) = (Duration::from_secs(self.timeout), 0);
         loop {
             let status = within(Timing::of(chain).request, node.status()).await;
             let status = match status {
@@ -82,6 +87,23 @@ impl AwaitRestart {
                 "no such moment came in {}. Last it was waiting {obstacle}",
                 time(limit)
             );
+            // The leaders are known ahead, unless a change is about to draw new ones.
+            let slot = status.finalized_slot;
+            if obstacle == FOR_ITS_TURN && next_turn < slot && status.boundary_height.is_none() {
+                let left = limit.saturating_sub(Duration::from_secs(began.elapsed().as_secs())).min(HORIZON);
+                let mut ahead = slot..=slot + epoch.rules.slots_in(left);
+                next_turn = ahead.find(|&it| is_turn(&epoch.committee, me, it, away)).with_context(|| {
+                    format!(
+                        "it has no turn in the next {}, for it leads too often to be away for {away} slots. Give a shorter \
+                         --downtime or a longer --timeout, or restart it now, at the cost of a few slots",
+                        time(left)
+                    )
+                })?;
+                out.waiting(&format!(
+                    "Its next turn is in about {}.",
+                    time(epoch.rules.time_of(next_turn - slot))
+                ));
+            }
             if !said.contains(&obstacle) {
                 out.waiting(&format!("Waiting {obstacle}."));
                 said.push(obstacle);
@@ -112,7 +134,7 @@ impl AwaitRestart {
         } else if !status.silent.is_empty() && !committee.reaches(others, self.least_heard) {
             Some(format!("until {}% of the stake is heard besides it (--least-heard)", self.least_heard))
         } else {
-            (!is_turn(committee, me, status.finalized_slot, away)).then(|| "for its turn".into())
+            (!is_turn(committee, me, status.finalized_slot, away)).then(|| FOR_ITS_TURN.into())
         })
     }
 }

@@ -193,3 +193,10 @@ fn a_restart_goes_on_waiting_while_the_validator_is_busy_for_a_moment() {
     });
     assert!(chain.folder.ok(&format!("await-restart --api {fickle}")).contains("It does not vote"));
 }
+
+#[test]
+fn a_restart_that_has_no_turn_before_its_timeout_says_so_at_once() {
+    let chain = Chain::founded(&[1; 3], 0, "");
+    let command = format!("await-restart --downtime 60 --timeout 100 {}", chain.api());
+    chain.folder.fails(&command, &["has no turn in the next", "--downtime"]);
+}
