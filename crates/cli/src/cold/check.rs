@@ -42,8 +42,7 @@ impl CheckBlocks {
             "no known epoch has the trusted hash: {} is missing, behind or forged. Name a later one with --epochs",
             folder.epochs_file().display()
         );
-        // Nobody can say that the last change has yet to take effect.
-        epochs.chain().on_begun(epochs.chain().latest_epoch().number);
+        epochs.go_offline();
         let (first, last) = check(&folder, epochs.chain(), self.heights)?.into_inner();
         let Epoch { number, hash, .. } = epochs.chain().latest_epoch();
         let words = format!(
@@ -82,10 +81,17 @@ pub(super) fn check(
         walk.step(folder, chain, number);
     }
     if let Some(untied) = walk.untied.filter(|&it| it <= end) {
-        walk.faults.push(format!(
-            "the blocks from height {untied} on are signed by keys that have since retired, and no later file ties them to \
-             the present, so they may be forged; export the later blocks"
-        ));
+        let boundary = chain.latest_epoch().first_height.saturating_sub(1);
+        walk.faults.push(match present.last().is_some_and(|&it| *volume::heights(it).end() <= boundary) {
+            true => format!(
+                "the blocks from height {untied} on are signed by keys that retire after height {boundary} at the latest, and \
+                 the folder ends before that, so nothing proves them yet; export the later blocks once the chain has them"
+            ),
+            false => format!(
+                "the blocks from height {untied} on are signed by keys that have since retired, and no later file ties them \
+                 to the present, so they may be forged; export the later blocks"
+            ),
+        });
     }
     if *heights.end() < Height::MAX {
         walk.expect(end + 1, *heights.end());

@@ -79,6 +79,7 @@ impl Restore {
             Some(failure) => anyhow!("{error:#}. Its next block has not come from the sources: {failure:#}"),
             None => error,
         };
+        let (mut sources_left, mut given_up_at) = (Some(sources.clone()), None);
         while next <= last
             && let Some(volume) =
                 wanted_blocks(&data_dir, next, self.heights.is_some()).map_err(with_source_end)?
@@ -86,18 +87,30 @@ impl Restore {
             next = volume.end() + 1;
             let blocks = next - volume.start();
             spinner.set_message(format!("Restoring blocks from height {}", volume.start()));
-            let (brought, failure) = self.restore_volume(&sources, &data_dir, volume, out).await?;
+            let Some(sources) = &sources_left else {
+                missed += blocks;
+                continue;
+            };
+            let (brought, failure) = self.restore_volume(sources, &data_dir, volume, out).await?;
             restored += brought;
             if let Some(failure) = failure {
                 missed += blocks - brought;
                 first_failure.get_or_insert(failure);
+                if self.heights.is_none() && sources.are_nodes_hopeless() {
+                    (sources_left, given_up_at) = (sources.clone().without_nodes(), Some(next));
+                }
             }
         }
         drop(spinner);
         if let Some(failure) = first_failure {
+            let unasked = given_up_at.map_or(String::new(), |height| {
+                format!(
+                    " No node was asked from height {height} on, for none had given anything in a long wait."
+                )
+            });
             bail!(
                 "{restored} blocks are restored, but not {missed} more; run this again with a follower or a folder that has them, or \
-                 with --heights to try every one. The first failure: {failure:#}"
+                 with --heights to try every one.{unasked} The first failure: {failure:#}"
             );
         }
         if rejoined.contains(&next) {

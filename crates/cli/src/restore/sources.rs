@@ -2,17 +2,24 @@
 
 use std::path::Path;
 use std::sync::Arc;
+use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
+use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, anyhow, bail};
 use tidewater_api::{Code, FinalBlock};
 use tidewater_chain::{Chain, EpochChangeProof, FinalityProof, Height};
 use tidewater_client::{Client, Endpoint, Epochs, Error, within};
 
-use super::{PATIENCE, PAUSE};
+use super::{AT_ONCE, PATIENCE, PAUSE};
 use crate::cold::Reader;
 
 /// A source that is busy is asked again so many times.
 const BUSY_RETRIES: u32 = 30;
+
+/// A validator that has lost a block takes about 10 s to fail, and a follower none. So only a slow failure counts against the nodes.
+const SLOW: Duration = Duration::from_secs(2);
+/// So many of those, with nothing given between them, are about three volumes' worth.
+const SLOW_FAILURES: usize = 3 * AT_ONCE;
 
 /// The validator checks whatever they give.
 #[derive(Clone)]
@@ -20,6 +27,8 @@ pub(super) struct Sources {
     client: Client,
     nodes: Vec<Endpoint>,
     folder: Option<Arc<Reader>>,
+    /// Since a node last gave anything.
+    slow_failures: Arc<AtomicUsize>,
 }
 
 impl Sources {
@@ -27,7 +36,22 @@ impl Sources {
         let chain = Arc::new(chain);
         let folder = folder.map(|it| Reader::open(it, chain.clone())).transpose()?.map(Arc::new);
         let epochs = Epochs::new(chain).with_endless_grace();
-        Ok(Self { client: Client::with_epochs(epochs.into(), nodes.clone()), nodes, folder })
+        Ok(Self {
+            client: Client::with_epochs(epochs.into(), nodes.clone()),
+            nodes,
+            folder,
+            slow_failures: Arc::default(),
+        })
+    }
+
+    /// Whether the nodes have long kept us waiting in vain.
+    pub(super) fn are_nodes_hopeless(&self) -> bool {
+        self.slow_failures.load(Relaxed) >= SLOW_FAILURES
+    }
+
+    /// The folder alone, if there is one.
+    pub(super) fn without_nodes(self) -> Option<Self> {
+        self.folder.is_some().then(|| Self { nodes: Vec::new(), slow_failures: Arc::default(), ..self })
     }
 
     /// Fails unless some source answers, and is of this chain.
@@ -88,7 +112,7 @@ impl Sources {
         height: Height,
         ask: impl Fn(Client) -> F + Send + 'static,
     ) -> Result<T> {
-        let client = self.client.clone();
+        let (client, began) = (self.client.clone(), Instant::now());
         // A task, so that it does not time out while the validator has no room for an earlier block.
         let answer = tokio::spawn(async move {
             for _ in 0..BUSY_RETRIES {
@@ -99,8 +123,12 @@ impl Sources {
             }
             ask(client).await
         });
+        let answer = answer.await?;
+        match answer {
+            Ok(Some(_)) => self.slow_failures.store(0, Relaxed),
+            _ => _ = self.slow_failures.fetch_add(usize::from(began.elapsed() >= SLOW), Relaxed),
+        }
         answer
-            .await?
             .with_context(|| format!("block {height}"))?
             .ok_or_else(|| anyhow!("no source has reached block {height}"))
     }

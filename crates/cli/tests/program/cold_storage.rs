@@ -14,6 +14,24 @@ fn export(chain: &Chain, id: u16, more: &str) -> String {
     format!("export-blocks cold --api 127.0.0.1:{} {more}", chain.port(id))
 }
 
+fn keep_few_blocks(chain: &Chain) {
+    chain.each(chain.all(), "sed -i 's/^retain_blocks.*/retain_blocks = 32/' v#/validator.toml");
+    chain.all().for_each(|id| chain.set(id, "max_log_gb = 0"));
+}
+
+/// All lose their shares up to the height `end`, in volumes of 8 blocks.
+fn lose_shares(chain: &mut Chain, end: u64) {
+    let api = format!("--api 127.0.0.1:{}", chain.port(0));
+    chain.kill(chain.all());
+    chain.each(chain.all(), &format!("cd v#/data/shares/000000 && rm $(seq -f %09g 0 {})", end / 8 - 1));
+    chain.start(chain.all());
+    chain.goes_on();
+    eventually("the status asks for them", || {
+        String::from_utf8_lossy(&chain.folder.run(&format!("status {api}")).stdout)
+            .contains("tidewater restore")
+    });
+}
+
 #[test]
 fn an_export_writes_only_what_the_folder_lacks_and_never_replaces_a_file() {
     let mut chain = Chain::launched(1);
@@ -69,8 +87,7 @@ fn an_export_with_no_block_to_write_still_brings_the_epochs_and_the_check_names_
 #[test]
 fn the_folder_brings_the_blocks_back_after_all_validators_have_lost_their_shares() {
     let mut chain = Chain::prepare_with(&[1; 4], 1, "--replay-window 32");
-    chain.each(chain.all(), "sed -i 's/^retain_blocks.*/retain_blocks = 32/' v#/validator.toml");
-    chain.all().for_each(|id| chain.set(id, "max_log_gb = 0"));
+    keep_few_blocks(&chain);
     chain.launch();
     let (shop, api) = (chain.folder.ok("address shop.key"), format!("--api 127.0.0.1:{}", chain.port(0)));
     chain.folder.ok(&format!("transfer --key shop.key --to {shop} --amount 5 {api} --receipt paid.json"));
@@ -80,14 +97,7 @@ fn the_folder_brings_the_blocks_back_after_all_validators_have_lost_their_shares
     eventually("all drop them", || chain.all().all(|id| chain.metric(id, "first_whole_height") > end as f64));
     chain.folder.ok(&export(&chain, 0, &format!("--heights 1-{end}")));
 
-    chain.kill(chain.all());
-    chain.each(chain.all(), &format!("cd v#/data/shares/000000 && rm $(seq -f %09g 0 {})", end / 8 - 1));
-    chain.start(chain.all());
-    chain.goes_on();
-    eventually("the status asks for them", || {
-        String::from_utf8_lossy(&chain.folder.run(&format!("status {api}")).stdout)
-            .contains("tidewater restore")
-    });
+    lose_shares(&mut chain, end);
     let (restore, second) = (Chain::on(0, "restore --from-folder cold"), chain.folder.path(SECOND));
     chain.folder.fails(&Chain::on(0, "restore --from-folder v1"), &["has no file of blocks"]);
     let sound = fs::read(&second).unwrap();
@@ -105,4 +115,33 @@ fn the_folder_brings_the_blocks_back_after_all_validators_have_lost_their_shares
     }
     let again = format!("export-blocks again --heights 1-{end} --api 127.0.0.1:{}", chain.port(3));
     assert_eq!(chain.folder.json(&again)["last_height"], end);
+}
+
+#[test]
+fn a_true_folder_passes_while_a_small_change_is_announced_unless_that_is_trusted_to_have_begun() {
+    let mut chain = Chain::prepare_with(&[1], 0, "");
+    chain.launch();
+    chain.propose("--stake v0=2", [0]);
+    let change = chain.folder.json(&chain.enactment());
+    eventually("a volume has ended", || chain.height(0) > Some(64));
+    chain.folder.ok(&export(&chain, 0, "--heights 1-64"));
+    assert_eq!(chain.folder.json("check-blocks cold")["last_height"], 64);
+
+    let check = format!("check-blocks cold --trusted-hash {}", change["hash"].as_str().unwrap());
+    chain.folder.fails(&check, &[&format!("keys that retire after height {}", change["boundary_height"])]);
+}
+
+#[test]
+fn a_restore_stops_asking_a_node_that_keeps_it_waiting_in_vain_and_takes_the_rest_from_the_folder() {
+    let mut chain = Chain::prepare_with(&[1; 2], 0, "--replay-window 32");
+    keep_few_blocks(&chain);
+    chain.launch();
+    eventually("all drop them", || chain.all().all(|id| chain.metric(id, "first_whole_height") > 384.));
+    chain.folder.ok(&export(&chain, 0, "--heights 321-384"));
+    lose_shares(&mut chain, 384);
+
+    let restore = Chain::on(0, &format!("restore --from-folder cold --from 127.0.0.1:{}", chain.port(1)));
+    chain
+        .folder
+        .fails(&restore, &["64 blocks are restored, but not 320 more", "No node was asked from height"]);
 }

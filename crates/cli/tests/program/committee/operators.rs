@@ -51,7 +51,7 @@ impl Chain {
     }
 
     /// Writes `proposal.json`, and a folder `approvals` with those of the `approvers`.
-    pub(super) fn propose(&self, changes: &str, approvers: impl IntoIterator<Item = u16>) {
+    pub(crate) fn propose(&self, changes: &str, approvers: impl IntoIterator<Item = u16>) {
         self.folder.write("proposal.json", self.folder.ok(&format!("propose {changes} {}", self.api())));
         self.each(0..1, "rm -rf approvals && mkdir approvals");
         approvers.into_iter().for_each(|id| self.approve(id));
@@ -62,7 +62,7 @@ impl Chain {
         self.folder.ok(&format!("approve proposal.json {options}"));
     }
 
-    pub(super) fn enactment(&self) -> String {
+    pub(crate) fn enactment(&self) -> String {
         format!("enact proposal.json approvals {}", self.api())
     }
 
