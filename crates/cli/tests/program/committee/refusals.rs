@@ -2,11 +2,13 @@
 
 use std::io::{self, Write};
 use std::net::TcpStream;
+use std::sync::atomic::{AtomicUsize, Ordering};
 
 use serde_json::{Value, json};
 
 use crate::chain::Chain;
 use crate::common::eventually;
+use crate::payout::proxy;
 
 #[test]
 fn each_command_says_what_is_wrong_with_a_proposal_and_nothing_changes() {
@@ -122,6 +124,26 @@ fn protocol_3_is_not_enacted_while_a_quarter_links_as_release_0_3_does() {
     chain.folder.fails(&chain.enactment(), &[&format!(":{} lacks it too", chain.port(1))]);
     chain.propose("--stake v1=2", 0..2);
     assert!(chain.folder.ok(&format!("{} --dry-run", chain.enactment())).contains("can be enacted"));
+}
+
+#[test]
+fn an_enactment_waits_for_a_node_that_still_shows_the_link_of_a_members_former_process() {
+    let chain = Chain::founded(&[3, 1], 0, "--protocol 2");
+    chain.propose("--protocol 3", 0..2);
+    eventually("the link", || chain.members(0)[1]["seen"]["link_version"].is_u64());
+    let mut stale: Value = serde_json::from_str(&chain.get(0, "/v1/members")).unwrap();
+    stale["members"][1]["seen"]["link_version"] = 5.into();
+    let enactment = |stale_answers| {
+        let (stale, asked) = (stale.to_string(), AtomicUsize::new(0));
+        let node = proxy(&format!("127.0.0.1:{}", chain.port(0)), move |request| {
+            let is_stale =
+                request.contains("/v1/members") && asked.fetch_add(1, Ordering::Relaxed) < stale_answers;
+            is_stale.then(|| (200, stale.clone()))
+        });
+        format!("{},{node} --dry-run", chain.enactment())
+    };
+    assert!(chain.folder.ok(&enactment(1)).contains("can be enacted"));
+    chain.folder.fails(&enactment(usize::MAX), &["\"v1\" (link 5)"]);
 }
 
 #[test]
