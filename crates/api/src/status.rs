@@ -142,6 +142,9 @@ pub struct Status {
     /// Whether no epoch that a validator knows has its `trusted_hash`. It neither votes nor serves meanwhile.
     #[serde(default)]
     pub lacks_trusted_epoch: bool,
+    /// Whether a peer has told a validator of a succession, which it takes only under a `trusted_hash`. Any peer can forge one.
+    #[serde(default)]
+    pub told_of_succession: bool,
     /// The epoch of a validator's `trusted_hash`, while it cannot tell whether that has begun. It neither votes nor serves meanwhile.
     #[serde(default)]
     pub awaited_epoch: Option<u32>,

@@ -3,7 +3,7 @@
 use std::io::Write;
 use std::path::{Path, PathBuf};
 
-use anyhow::{Context, Result};
+use anyhow::{Context, Result, ensure};
 use serde::Serialize;
 use serde::de::DeserializeOwned;
 use tidewater_chain::{Chain, Genesis};
@@ -11,6 +11,9 @@ use tidewater_node::files::{self, unreadable};
 pub(crate) use tidewater_node::files::{decode, folder_of, replace, sync, through_links};
 
 use crate::output::unparsed;
+
+/// No entry, proposal, testament, transfer or new receipt comes near this.
+const MAX_JSON_MB: u64 = 64;
 
 /// The one file that a client trusts.
 #[derive(clap::Args)]
@@ -36,6 +39,11 @@ pub(crate) fn read_bytes(path: &Path) -> Result<Vec<u8>> {
 
 /// Reads the JSON of `what`, such as "a receipt".
 pub(crate) fn read_json<T: DeserializeOwned>(path: &Path, what: &str) -> Result<T> {
+    ensure!(
+        !path.metadata().is_ok_and(|it| it.len() > MAX_JSON_MB << 20),
+        "{} is over {MAX_JSON_MB} MB, so it does not hold {what}; check the path",
+        path.display()
+    );
     serde_json::from_str(&read_text(path)?).map_err(unparsed).with_context(|| {
         format!("{} does not hold {what}; check the path, or get the file again", path.display())
     })

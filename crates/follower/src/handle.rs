@@ -134,6 +134,7 @@ impl Handle {
             intents: Vec::new(),
             lacks_log: false,
             lacks_trusted_epoch: false,
+            told_of_succession: false,
             awaited_epoch: None,
             membership: None,
             handed_over_percent: None,

@@ -44,6 +44,7 @@ impl Export {
         for file in self.proof.iter().chain([&self.file]) {
             ensure!(!file.exists(), "{} exists already; name another file", quote(file));
         }
+        ensure!(self.proof.as_ref() != Some(&self.file), "the proof needs a file of its own");
         let spinner = spinner("Reading the data folder");
         let (chain, Opened { archive, ledger, log: _lock, .. }) = match &self.data_dir {
             None => Stopped::open(&Config::load(&self.config)?).map(|it| (it.chain, it.store))?,
@@ -72,7 +73,9 @@ impl Export {
                 writeln!(file, "{before}{},{}{after}", account.address, account.balance)?;
             }
             file.flush()
-        })?;
+        })
+        // A proof alone would only be in the way of the next run.
+        .inspect_err(|_| self.proof.iter().for_each(|it| _ = std::fs::remove_file(it)))?;
         drop(spinner);
         let frozen = state.freezes().list().iter().filter(|(it, _)| ledger.balance(it) > 0).count() as u64;
         if frozen > 0 {

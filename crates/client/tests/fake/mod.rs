@@ -342,6 +342,7 @@ async fn status(State(conduct): State<Conduct>) -> Json<Status> {
         intents: Vec::new(),
         lacks_log: false,
         lacks_trusted_epoch: false,
+        told_of_succession: false,
         awaited_epoch: None,
         membership: None,
         handed_over_percent: None,

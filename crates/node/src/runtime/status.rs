@@ -59,6 +59,7 @@ pub(super) fn describe(
         intents: Vec::new(),
         lacks_log: status.lacks_log,
         lacks_trusted_epoch: status.lacks_trusted_epoch,
+        told_of_succession: status.told_of_succession,
         awaited_epoch: status.awaited_epoch,
         unanswered: status.unanswered.map(|it| Unanswered {
             validators: it.validators,

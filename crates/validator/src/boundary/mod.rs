@@ -70,6 +70,8 @@ pub(crate) struct Boundary {
     logged: EpochNumber,
     /// If there is a trusted hash.
     lineage: Option<Lineage>,
+    /// The hash of the epoch that a succession would end, of which a peer has told and no trusted hash vouches.
+    succeeded: Option<Hash>,
     downloads: Downloads,
     intents: Intents,
     peaks: Option<PeaksQuery>,
@@ -86,12 +88,18 @@ impl Boundary {
             is_checking_end: false,
             logged: EpochRecord::latest_proven(log),
             lineage: trusted.map(Lineage::of),
+            succeeded: None,
             downloads: Downloads::default(),
             intents: Intents::default(),
             peaks: None,
             to_one: Budget::new(TO_ONE_PER_S),
             to_all: Budget::new(TO_ALL_PER_S),
         }
+    }
+
+    /// Whether a peer has told of a succession to our latest epoch. Anyone can forge one.
+    pub(crate) fn has_heard_of_succession(&self, chain: &Chain) -> bool {
+        self.succeeded == Some(chain.latest_epoch().hash)
     }
 
     pub(crate) fn intents(&self) -> Vec<IntentStanding> {
@@ -273,7 +281,10 @@ impl Boundary {
             }
             Finding::Epoch(epoch)
                 if epoch.succeeds().is_some()
-                    && !self.lineage.as_ref().is_some_and(|it| it.vouches_for(epoch.number, epoch.hash)) => {}
+                    && !self.lineage.as_ref().is_some_and(|it| it.vouches_for(epoch.number, epoch.hash)) =>
+            {
+                self.succeeded = epoch.proof.map(|it| it.change.approved.proposal.previous);
+            }
             // Keys that have retired may have leaked since, and must not be able to stop us.
             Finding::Epoch(epoch) if epoch.number > begun(cx, view) => {
                 let (number, hash) = (epoch.number, epoch.hash);

@@ -1,5 +1,11 @@
 //! A chain that loses over 40% of its stake for good.
 
+use std::net::UdpSocket;
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
+use std::sync::{Arc, mpsc};
+use std::thread;
+use std::time::{Duration, Instant};
+
 use serde_json::Value;
 
 use crate::chain::Chain;
@@ -18,6 +24,13 @@ impl Chain {
 
     /// Gives the succession's hash, once the survivors vote in its epoch.
     fn succeed(&mut self) -> String {
+        let hash = self.take_succession();
+        self.start(0..2);
+        self.votes_in(1, 0..2);
+        hash
+    }
+
+    fn take_succession(&self) -> String {
         let plans = [0, 1].map(|id| self.folder.json(&Self::on(id, BOTH)));
         assert_eq!((&plans[0], &plans[0]["removed"]), (&plans[1], &serde_json::json!(["v2", "v3"])));
         let hash = plans[0]["hash"].as_str().unwrap().to_owned();
@@ -25,8 +38,6 @@ impl Chain {
             assert_eq!(self.folder.json(&Self::on(id, &format!("{BOTH} --hash {hash}")))["taken"], true);
         }
         (0..2).for_each(|id| self.set(id, &format!("trusted_hash = '{hash}'")));
-        self.start(0..2);
-        self.votes_in(1, 0..2);
         hash
     }
 }
@@ -153,4 +164,122 @@ fn balances_are_exported_from_a_stopped_folder_and_can_open_another_chain() {
     chain.folder.ok("genesis --name heir --balances out.csv --out heir 0.json=1");
     chain.start(0..1);
     chain.needs_no_operator(0);
+}
+
+#[test]
+fn a_validator_without_the_hash_says_that_it_waits_for_that() {
+    let mut chain = Chain::prepare_with(&STAKES, 0, "");
+    chain.launch();
+    chain.give_testaments();
+    let hash = chain.succeed();
+    let asks = |chain: &Chain, id| {
+        let said = chain.folder.run(&format!("status --api 127.0.0.1:{}", chain.port(id))).stdout;
+        String::from_utf8_lossy(&said).contains("A peer tells of a succession")
+    };
+    // One of the lost comes back with its disk, and another without.
+    chain.replace_machine(3);
+    chain.start(2..4);
+    eventually("both name the cause", || asks(&chain, 2) && asks(&chain, 3));
+    assert!(!asks(&chain, 0));
+
+    chain.kill(2..3);
+    chain.set(2, &format!("trusted_hash = '{hash}'"));
+    chain.start(2..3);
+    eventually("it learns that it has left", || {
+        matches!(chain.status(2)["membership"].as_str(), Some("leaving" | "retired" | "released"))
+    });
+    assert!(!asks(&chain, 2));
+}
+
+/// Moves each validator behind a relay at its address, which takes 90 ms. The survivors hear nothing while the flag is set.
+fn put_far_apart(chain: &Chain) -> Arc<AtomicBool> {
+    let (is_cut, behind) = (Arc::new(AtomicBool::new(false)), chain.port(4));
+    let relays = Arc::new([0, 1, 2, 3].map(|id| UdpSocket::bind(("127.0.0.1", chain.port(id))).unwrap()));
+    for id in chain.all() {
+        chain.set(id, &format!("listen = '127.0.0.1:{}'", behind + id));
+        let (sender, line) = mpsc::channel();
+        let (relay, mut bytes) = (relays[usize::from(id)].try_clone().unwrap(), vec![0; 1 << 16]);
+        thread::spawn(move || {
+            while let Ok((length, from)) = relay.recv_from(&mut bytes) {
+                let due = Instant::now() + Duration::from_millis(90);
+                sender.send((due, from.port().wrapping_sub(behind), bytes[..length].to_vec())).unwrap();
+            }
+        });
+        let (relays, is_cut) = (relays.clone(), is_cut.clone());
+        thread::spawn(move || {
+            for (due, from, bytes) in line {
+                thread::sleep(due.saturating_duration_since(Instant::now()));
+                if let Some(relay) =
+                    relays.get(usize::from(from)).filter(|_| id >= 2 || !is_cut.load(Relaxed))
+                {
+                    let _ = relay.send_to(&bytes, ("127.0.0.1", behind + id));
+                }
+            }
+        });
+    }
+    is_cut
+}
+
+#[test]
+fn a_block_that_only_the_lost_have_seen_to_be_final_outlasts_the_succession_and_two_more_kills() {
+    let mut chain = Chain::prepare_with(&STAKES, 4, "--slot-ms 200");
+    let is_cut = put_far_apart(&chain);
+    chain.launch();
+    eventually("a cut with the survivors' votes on their way", || {
+        is_cut.store(false, Relaxed);
+        chain.goes_on();
+        thread::sleep(Duration::from_millis(rand::random_range(0..400)));
+        is_cut.store(true, Relaxed);
+        thread::sleep(Duration::from_secs(1));
+        chain.height(0).zip(chain.height(1)).is_some_and(|(a, b)| chain.height(2) > Some(a.max(b)))
+    });
+    let height = chain.height(2).unwrap();
+    let header = chain.header(2, height);
+    chain.give_testaments();
+    is_cut.store(false, Relaxed);
+    let plan = chain.folder.json(&Chain::on(0, BOTH));
+    assert!(plan["boundary_height"].as_u64() >= Some(height), "{plan} leaves out height {height}");
+
+    chain.take_succession();
+    for _ in 0..2 {
+        chain.start(0..2);
+        eventually("both are up", || (0..2).all(|id| chain.height(id).is_some()));
+        chain.kill(0..2);
+    }
+    chain.start(0..2);
+    chain.votes_in(1, 0..2);
+    (0..2).for_each(|id| assert_eq!(chain.header(id, height), header));
+}
+
+#[test]
+fn a_follower_asks_for_the_hash_though_one_of_its_sources_is_among_the_lost() {
+    let mut chain = Chain::prepare_with(&STAKES, 1, "");
+    chain.launch();
+    chain.give_testaments();
+    chain.succeed();
+    let [survivor, lost, api] = [0, 2, 4].map(|id| format!("127.0.0.1:{}", chain.port(id)));
+    let _follower = chain
+        .folder
+        .spawn(&format!("follow --sources {survivor},{lost} --data-dir f4 --api {api}"), "f4.log");
+    eventually("it refuses the survivor", || chain.status(4)["sources"][0]["lies"].as_u64() > Some(0));
+    chain.explains(4, &["succession", "--trusted-hash"]);
+}
+
+#[test]
+fn an_export_that_fails_leaves_no_file_behind() {
+    let mut chain = Chain::launched(1);
+    chain.kill(0..1);
+    for (files, words) in
+        [("no/out.csv --proof p.json", "cannot create"), ("p.json --proof p.json", "its own")]
+    {
+        chain.folder.fails(&Chain::on(0, &format!("export {files}")), &[words]);
+        assert!(!chain.folder.path("p.json").exists());
+    }
+}
+
+#[test]
+fn a_huge_file_among_the_testaments_is_refused_unread() {
+    let chain = Chain::prepare(1);
+    std::fs::File::create(chain.folder.path("huge")).unwrap().set_len(65 << 20).unwrap();
+    chain.folder.fails(&Chain::on(0, "succeed huge"), &["over 64 MB", "a testament"]);
 }
