@@ -744,6 +744,12 @@ The first 47 are numbered by their harm, worst first. Those that are still open 
 - [821. A QR code could take the place of a key](bugs/bug-821-a-picture-over-a-key.md)
 - [822. A digest carried trust to a reader without the trusted hash](bugs/bug-822-a-digest-carried-trust.md)
 - [823. A scan that heard no node said that it was safe to pay again](bugs/bug-823-a-scan-that-heard-no-node.md)
+- [900. An intent was called lapsed while it could still take effect](bugs/bug-900-lapsed-and-still-alive.md)
+- [901. After a succession, a status did not say what was missing](bugs/bug-901-no-word-of-a-succession.md)
+- [902. `await-restart` waited an hour to say that there was no turn](bugs/bug-902-no-turn-until-the-timeout.md)
+- [903. `check-blocks` refused a true folder while a change was announced](bugs/bug-903-a-true-folder-called-forged.md)
+- [904. `restore` waited ten seconds for each volume that its node had lost too](bugs/bug-904-restore-waited-for-each-lost-volume.md)
+- [905. A failed `export` left its proof behind](bugs/bug-905-a-failed-export-left-its-proof.md)
 - [842. After a succession, a follower's status said to replace every source](bugs/bug-842-replace-every-source.md)
 - [841. Nothing could check the proof that `export` wrote](bugs/bug-841-an-exports-proof.md)
 - [840. After a succession, `restore` refused cold storage and new blocks](bugs/bug-840-no-restore-after-a-succession.md)

@@ -20,6 +20,7 @@ One chain replaced its only key by three. Another was founded by 0.3.0's program
 
 - Between a retirement's announcement and its boundary, `check-blocks` calls a true folder possibly forged, for an offline check counts the last change as begun. Exports go on.
 - `restore` asks a node in `--from` for each volume that the folder lacks. With a validator that had lost them too, it had not ended after 150 s, for about 200 volumes.
+- Those two have since been mended, as bugs [903](bugs/bug-903-a-true-folder-called-forged.md) and [904](bugs/bug-904-restore-waited-for-each-lost-volume.md).
 - From the code, not tried: on a file system with no hard links, such as exFAT, a file is written in place, so a kill can leave it cut. The next export and the check name it.
 - After a boot, a false jump of a day misdated a lone validator's blocks by a day within 20 s, at slots of 200 ms. That is the price of 480.
 - One run of the scenario `clocks` dated every block rightly, but broke B5 and D2 in one slot, which took 2.6 s, just after the first jump. It had development programs, and a load of 220 on 32 cores, so it decides nothing about time. It was not repeated.

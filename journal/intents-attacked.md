@@ -23,4 +23,5 @@ The drill's own check called the uneven chain's payments missing. It took a stat
 - An intent that cannot be made into a proposal *now* is shown as lapsed, but a later change can revive it, with its meaning unchanged. That was read, and not run.
 - With a third of the stake, `await-restart` found no turn in two minutes. With a long `--downtime` it may never find one, and says so only at its timeout.
 - The stage that keeps a leaver's index from being given away has no test. It takes 2,048 keys.
+- Since then, the first became bug [900](bugs/bug-900-lapsed-and-still-alive.md) and the second [902](bugs/bug-902-no-turn-until-the-timeout.md). The third has a test with 2,047 keys.
 - No chain that lacks a header was run. Only 40 fresh seeds were, from 79,830,000, and they pass.
