@@ -149,6 +149,12 @@ impl Liar {
                 self.voter.echo(&self.plot, *from, votes, out);
                 self.peer.remember(*from, votes);
             }
+            // It would take our version for an equivocation of its own, and give up the block that the storm needs.
+            Event::Message { message: Message::Piece(piece), .. }
+                if self.plot.lie == Lie::RepairStorm && self.leader.has_taken_over(&piece.slice.header) =>
+            {
+                return Event::Tick;
+            }
             Event::Message { from, message: Message::Relay { piece, .. } } => {
                 self.peer.relay_for_storm(&self.plot, *from, piece, out);
             }

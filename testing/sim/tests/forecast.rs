@@ -539,6 +539,20 @@ fn the_checks_of_a_skipped_window_cost_the_next_leader_nothing() {
     assert!(forecast.passed() && forecast.count(Counter::ChecksAbandoned) > 0, "{forecast}");
 }
 
+/// A forced storm passes only if a full block was withheld, and was final all the same.
+#[test]
+fn full_blocks_that_are_kept_from_two_fifths_are_fetched_in_time() {
+    let load = [(0.6, 1000.0), (2.0, 70_000.0), (2.0, 1000.0)].map(|(seconds, rate)| Step { seconds, rate });
+    let forecast = play(Scenario { load: load.to_vec(), ..scenario("repair-storm.toml") }, 1000, 2).unwrap();
+    let has_bitten =
+        forecast.count(Counter::Evidence) == 0 && forecast.count(Counter::RepairBytes) > 50_000_000;
+    assert!(
+        has_bitten && forecast.unanswered == 0 && forecast.honest_leaders_skipped_in_a_row == 0,
+        "{forecast}"
+    );
+    assert_missed_only_under(&[3], &[&forecast.violations], |_| forecast.passed());
+}
+
 #[test]
 fn a_fault_that_it_cannot_play_is_refused() {
     let error = play(scenario("partitions.toml"), 1000, 1).unwrap_err();
