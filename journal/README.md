@@ -312,6 +312,7 @@ A page called *attacked* tells of an attempt to break a design, and is listed af
 - [The checks of 0.4.0](checks-of-0.4.0.md): what the promise check ran on protocol 3, two faults of its harness, and the second readings
 - [The changed tests of 0.2.0, reviewed](changed-tests-of-0.2.0.md): a halt that the judge excuses, and the promises that the list lacks
 - [Tests that raced the clock](racy-tests.md): what starved cores and pauses showed, a fault of the follower, and what is still timed
+- [The pinned scenarios, on protocol 3](pinned-scenarios.md): seven forecasts that miss there, and twenty real runs
 - [Fuzzing](fuzzing.md): every decoder
 - [What the fixes since 0.2.0 cost the main job](cost-of-the-fixes.md)
 - [What protocol 3 and the one door cost it](cost-of-the-one-door.md)

@@ -80,7 +80,7 @@ Of the 300 seeds from 3003770000, four failed on `b6936e42` and three do now. No
 A model that wrote none of it read the testers' changes to tests and promises. We restored the bounds of the scenarios `starved` and `robbed-alike`, the costs in `sound_report`, the exported line of a frozen account, and a sentence of D792. **These are still looser, or have a gap:**
 
 - The simulator's oracle excuses a starved leader's late resignation, which B14 does not. It should require `is_timely`.
-- `a_flood_of_short_lived_…` stops at seed 13, its expected failure, so eleven seeds never run.
+- `a_flood_of_short_lived_…` stopped at seed 13, its expected failure, so eleven seeds never ran. Now all do, and only that one misses.
 - The judge of `books` takes a crash of `verify` for a refusal, and does not judge a height above the tip.
 - A payment that sets up the guardian's second test was retried on any failure, and so was its freeze. Neither is now.
 

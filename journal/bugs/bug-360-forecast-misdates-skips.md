@@ -11,4 +11,4 @@ In six forecasts like `cut-off`, honest slots skipped fell from 10–24% to 0–
 
 **The test.** `one_who_comes_back_over_a_thin_line_has_its_certificates_…` excused skipped leaders, and no longer does. Seeds 7 and 8 reported two in a row before, but the test stops at its first late certificate, and may not reach them.
 
-**The cost.** A second reader found that the rule does not look at the leader's side, so it also excuses a connected leader who gets the certificate just after the heal. Earlier counts of skipped leaders in forecasts with a partition are too high, as may be [292](bug-292-backlog-expires.md)'s on thin lines.
+**The cost.** A second reader found that the rule did not look at the leader's side, so it also excused a connected leader who got the certificate just after the heal. It now requires a side with under 60% of the stake, and `a_partition_excuses_only_the_leaders_that_it_cuts_off` failed before. Earlier counts of skipped leaders in forecasts with a partition are too high, as may be [292](bug-292-backlog-expires.md)'s on thin lines.

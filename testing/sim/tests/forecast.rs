@@ -131,10 +131,10 @@ fn a_minute_after_more_load_than_the_links_carry_all_is_paid_and_waits_are_short
 fn a_backlog_does_not_bring_an_overload_back_on_a_line_that_drops_without_queueing() {
     let load = [(8.0, 900.0), (4.0, 6000.0), (30.0, 300.0)].map(|(seconds, rate)| Step { seconds, rate });
     let scenario = Scenario { validators: 8, load: load.to_vec(), ..scenario("burst-shared.toml") };
-    let forecast = play(scenario, 1000, 2).unwrap();
-    let skipped = forecast.figures["honest_slots_skipped_percent"].as_f64().unwrap();
-    let has_bitten = forecast.dropped > 0;
-    assert!(has_bitten && forecast.unanswered == 0 && skipped < 20.0, "{forecast}");
+    for forecast in forecasts(scenario) {
+        let skipped = forecast.figures["honest_slots_skipped_percent"].as_f64().unwrap();
+        assert!(forecast.dropped > 0 && forecast.unanswered == 0 && skipped < 20.0, "{forecast}");
+    }
 }
 
 /// On the scenario's own machines.
@@ -351,8 +351,10 @@ fn the_backlog_of_longer_stalls_in_a_row_does_not_expire() {
 /// The lines carry about 500 transfers in a slot.
 #[test]
 fn a_backlog_that_is_too_much_for_the_line_does_not_expire() {
-    let Forecast { unanswered, .. } = play(long_stall(30.0), 10, 2).unwrap();
-    assert!(unanswered == 0, "{unanswered} transfers expired");
+    for seconds in [20.0, 30.0] {
+        let Forecast { unanswered, .. } = play(long_stall(seconds), 10, 2).unwrap();
+        assert!(unanswered == 0, "{unanswered} transfers expired after {seconds} s");
+    }
 }
 
 #[test]

@@ -5,6 +5,8 @@
 
 mod common;
 
+use std::sync::LazyLock;
+
 use tidewater_scenario::{Machines, Scenario, Step};
 use tidewater_sim::forecast::{self, Forecast, Options};
 
@@ -77,18 +79,30 @@ fn slow_syncs_leave_a_till_half_of_its_ten_seconds() {
     assert!(ms.iter().all(|&it| it <= 5000.0), "twelve blocks take {ms:.0?} ms");
 }
 
+/// In each seed, the longest wait for a certificate, and the most honest leaders in a row that were skipped.
+static THIN_RETURNS: LazyLock<(Vec<u64>, Vec<usize>)> = LazyLock::new(|| {
+    let misses = |it: Forecast| {
+        let (ms, in_a_row) = (it.slot_certified_max_ms, it.honest_leaders_skipped_in_a_row);
+        assert!(it.unanswered == 0 && ms <= 4000 && in_a_row <= 2, "far worse than is known: {it}");
+        (ms, in_a_row)
+    };
+    figures(scenario("thin-return.toml"), misses).into_iter().unzip()
+});
+
 #[test]
 #[should_panic(expected = "a certificate took")]
 fn one_who_comes_back_over_a_thin_line_has_its_certificates_within_two_seconds() {
-    let ms = figures(
-        scenario("thin-return.toml"),
-        |Forecast { violations, slot_certified_max_ms: ms, .. }| {
-            assert!(violations.len() == usize::from(ms > 2000), "far worse than is known: {violations:?}");
-            ms
-        },
+    assert_within_two_seconds("a certificate took", &THIN_RETURNS.0);
+}
+
+#[test]
+#[should_panic(expected = "the return has cost")]
+fn one_who_comes_back_over_a_thin_line_costs_no_two_leaders_in_a_row() {
+    assert!(
+        THIN_RETURNS.1.iter().all(|&it| it < 2),
+        "the return has cost {:?} leaders in a row",
+        THIN_RETURNS.1
     );
-    assert!(ms.iter().all(|&it| it <= 4000), "far worse than is known: {ms:?} ms");
-    assert_within_two_seconds("a certificate took", &ms);
 }
 
 /// No promise covers this, for 39% is down. With no limit on the machines, these slots take under a second.

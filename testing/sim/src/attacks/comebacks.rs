@@ -75,7 +75,6 @@ fn the_blocks_of_a_leader_that_is_back_from_a_pause_are_final_in_one_round() {
 }
 
 #[test]
-#[ignore = "takes minutes"]
 fn the_blocks_of_a_leader_that_is_back_from_a_pause_are_final_in_one_round_in_more_seeds() {
     assert_one_round_after_a_pause(2..24);
 }
