@@ -19,7 +19,8 @@ Of 58, these missed under protocol 3. All but the last are expected failures the
 | `empty_forwards_cost_a_leader_nothing` | 0 of 1 | 1 of 1. That is the forecast's fault: without `cores` its inbox has no bound. A new test with `cores` passes under both |
 
 Only the first was shown to follow from the protocol, and not from its leaders. The others were not traced. `a_flood_of_short_lived_…` misses in one seed under protocol 1, and in none under 3.
-The second pass takes about 3,500 s of processor time, and playing every seed of the expected failures about 3,000 s more. That is under four minutes of 32 cores.
+The forecasts in `known_issues.rs` miss under 3 as they do under 1, but that a return over a thin line skips no two leaders.
+The second pass takes about 5,500 s of processor time, and playing every seed of the expected failures about 3,000 s more. That is under five minutes of 32 cores.
 
 ## The scenarios
 
@@ -36,6 +37,6 @@ Each was played once, on `60094963`. **Forecasts** played 46, and 40 passed. All
 The first three are meant for real runs, whose clients leave a slow home. Whether that explains `mirage` and `mislead` was not tried.
 
 **Real processes** played 20: thirteen of the `audit-*`, `archive`, `floods`, `followers`, `followers-archive`, `join`, `mangle` and `moves`. The machine had a load of 90 to 180 on 32 cores, so only safety was judged. **None broke it,** and 15 passed whole.
-`audit-flapping`, `audit-withholding` and `floods` had outcomes after 2.1 to 2.4 s. In `audit-power-cuts` 424 transfers expired. In `archive`, whose generator ran late, a third of the transfers were not paid.
+`audit-flapping`, `audit-withholding` and `floods` had outcomes after 2.1 to 2.4 s. In `audit-power-cuts` 424 transfers expired. In `archive`, whose generator ran late, a third of the transfers were not paid. Played again at a load of 160, it paid under a tenth under either protocol.
 
 **Not played:** those of 150 validators or more, but two of 400; the `fleet-*` and `junk*`; and the larger ones whose faults a forecast lacks.

@@ -85,3 +85,8 @@ The 429 in `a_crowd_that_downloads_...` did not come again in 49 runs, so it is 
 The server's `connections_that_read_nothing_...` failed once in 95 runs under load. The first guesses were a late count and the write timeout, but load had nothing to do with it.
 An origin is 16 bits of a hash with a random key, and the test has 26 addresses. It failed 9 of 5,000 runs, and in all nine two addresses shared an origin. The test now picks addresses whose origins differ, and failed 0 of 5,000.
 The product is unchanged: two addresses that share an origin count as one.
+
+## The quick tier
+
+`./test --quick` took about 490 s of processor time once built, summed over its parts on a crowded machine. The model of restarts was 190 s of that, and 200 seeds about 110. Without that model, and with 100 seeds, it is about 240 s, so two cores should do it in under three minutes. The whole of `./test` still has both.
+None of its tests sleeps or opens a socket. Its property tests drew new cases each time, and now have a fixed seed there.

@@ -2,8 +2,6 @@
 
 mod common;
 
-use std::fmt::Debug;
-
 use tidewater_scenario::expect::{Bounds, Judged};
 use tidewater_scenario::fault::{Fault, Timed, Who};
 use tidewater_scenario::lie::Lie;
@@ -11,7 +9,7 @@ use tidewater_scenario::{Flags, Group, Machines, Scenario, Step};
 use tidewater_sim::forecast::{self, Forecast, Options};
 use tidewater_validator::Counter;
 
-use self::common::{on_each_seed, on_seeds, path, pestered_at_the_limit, protocol, read};
+use self::common::{assert_missed_only_under, on_each_seed, on_seeds, path, pestered_at_the_limit, read};
 
 fn scenario(name: &str) -> Scenario {
     read(name, Some(20))
@@ -20,17 +18,6 @@ fn scenario(name: &str) -> Scenario {
 fn play(scenario: Scenario, link_mbit: u32, threads: usize) -> anyhow::Result<Forecast> {
     let threads = threads.try_into().ok();
     forecast::run(scenario, &Options { link_mbit: Some(link_mbit), threads, ..Options::default() })
-}
-
-/// Every seed's figure must be within its limit. Under the protocols that are named, that is an expected failure: each
-/// protocol has other leaders, and `docs/known-issues.md` has the miss.
-#[track_caller]
-fn assert_missed_only_under<T: Debug>(known: &[u16], figures: &[T], is_within: impl Fn(&T) -> bool) {
-    println!("{figures:?}");
-    match known.contains(&protocol()) {
-        true => assert!(!figures.iter().all(is_within), "the known miss is gone"),
-        false => assert!(figures.iter().all(is_within), "a seed missed its limit"),
-    }
 }
 
 fn forecasts(scenario: Scenario) -> impl Iterator<Item = Forecast> {

@@ -10,7 +10,7 @@ use std::sync::LazyLock;
 use tidewater_scenario::{Machines, Scenario, Step};
 use tidewater_sim::forecast::{self, Forecast, Options};
 
-use self::common::{on_each_seed, pestered_at_the_limit, read};
+use self::common::{assert_missed_only_under, on_each_seed, pestered_at_the_limit, read};
 
 fn scenario(name: &str) -> Scenario {
     read(name, None)
@@ -96,13 +96,8 @@ fn one_who_comes_back_over_a_thin_line_has_its_certificates_within_two_seconds()
 }
 
 #[test]
-#[should_panic(expected = "the return has cost")]
 fn one_who_comes_back_over_a_thin_line_costs_no_two_leaders_in_a_row() {
-    assert!(
-        THIN_RETURNS.1.iter().all(|&it| it < 2),
-        "the return has cost {:?} leaders in a row",
-        THIN_RETURNS.1
-    );
+    assert_missed_only_under(&[1], &THIN_RETURNS.1, |&it| it < 2);
 }
 
 /// No promise covers this, for 39% is down. With no limit on the machines, these slots take under a second.

@@ -1,6 +1,7 @@
 //! What the forecasts that pass share with those that are known issues.
 
 use std::env;
+use std::fmt::Debug;
 use std::path::{Path, PathBuf};
 
 use tidewater_chain::PROTOCOL;
@@ -9,11 +10,26 @@ use tidewater_sim::forecast::Forecast;
 
 /// Protocol 1, for the tests were aimed at the leaders that its seeds have. `./test` plays them again with
 /// `FORECAST_PROTOCOL=newest`.
-pub(crate) fn protocol() -> u16 {
+fn protocol() -> u16 {
     match env::var("FORECAST_PROTOCOL").as_deref() {
         Err(_) => 1,
         Ok("newest") => PROTOCOL,
         Ok(number) => number.parse().expect("FORECAST_PROTOCOL is a number or `newest`"),
+    }
+}
+
+/// Every seed's figure must be within its limit. Under the protocols that are named, that is an expected failure: each
+/// protocol has other leaders, and `docs/known-issues.md` has the miss.
+#[track_caller]
+pub(crate) fn assert_missed_only_under<T: Debug>(
+    known: &[u16],
+    figures: &[T],
+    is_within: impl Fn(&T) -> bool,
+) {
+    println!("{figures:?}");
+    match known.contains(&protocol()) {
+        true => assert!(!figures.iter().all(is_within), "the known miss is gone"),
+        false => assert!(figures.iter().all(is_within), "a seed missed its limit"),
     }
 }
 
