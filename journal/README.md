@@ -777,6 +777,7 @@ The first 47 are numbered by their harm, worst first. Those that are still open 
 - [870. `capacity` found nothing with long slots, and anything with short trials](bugs/bug-870-capacity-with-long-slots.md)
 - [871. After a restart of all, a backlog that is about to expire is turned away](bugs/bug-871-a-restart-turns-a-backlog-away.md)
 - [740. A leader with a backlog did nothing else until its block was full](bugs/bug-740-a-backlog-holds-up-the-leader.md)
+- [975. One who was over 32 slots behind fetched every block that it already had](bugs/bug-975-live-slices-thrown-away.md)
 - [750. A full block at the last moment took over two seconds](bugs/bug-750-full-block-at-the-last-moment.md)
 - [760. An empty disk could not join a chain of 200 million accounts](bugs/bug-760-too-large-to-join.md)
 - [860. The order of a short fan-out cost slots on a full line](bugs/bug-860-the-order-of-a-short-fan-out.md)

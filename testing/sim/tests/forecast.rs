@@ -649,6 +649,13 @@ fn one_who_comes_back_over_a_thin_line_asks_for_no_more_than_it_carries() {
     assert!(forecast.unanswered == 0 && forecast.honest_leaders_skipped_in_a_row < 2, "{forecast}");
 }
 
+#[test]
+fn one_who_catches_up_slowly_does_not_fetch_the_blocks_that_came_meanwhile() {
+    let slow = Scenario { validators: 12, protocol: 3, ..scenario("forecast-slow-return.toml") };
+    let forecast = play(slow, 1000, 1).unwrap();
+    assert!(forecast.passed(), "{forecast}");
+}
+
 /// Machines that are too small should make the chain slow, and not stop it. Nobody is down, and nobody lies.
 #[test]
 fn a_launch_on_machines_that_are_too_small_is_only_slow() {

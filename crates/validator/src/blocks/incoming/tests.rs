@@ -1,5 +1,5 @@
 use tidewater_chain::testing::{BALANCE, TestChain, TestNumbering};
-use tidewater_chain::{Claim, Hash, Signature, Transfer};
+use tidewater_chain::{Claim, Finality, Hash, Signature, Transfer};
 use tidewater_rotor::Packer;
 
 use super::*;
@@ -130,6 +130,23 @@ fn slices_of_a_notarized_slot_are_not_checked_and_make_only_the_notarized_block(
         late.incoming.on_notarized(&mut late.bench.cx, SLOT);
         assert_eq!(late.take(0, true, late.on(4), &[transfer]).map(|it| it.id()), made);
         assert_eq!(late.signatures, 0);
+    }
+}
+
+/// Slices wait for their parent for longer than their notarization is remembered.
+#[test]
+fn one_who_is_far_behind_makes_the_final_block_of_its_slices_and_no_other() {
+    let mut voter = Receiver::new();
+    let [good, other] = [1, 2].map(|reference| voter.bench.test.transfer(0, 1, 1, reference, 9));
+    let block = voter.take(0, true, voter.on(4), &[good]).unwrap().id();
+    for (transfer, made) in [(good, Some(block)), (other, None)] {
+        let mut late = Receiver::new();
+        let certificate = late.bench.test.certificate(Claim::FastFinal(block), &[0, 1, 2, 3]);
+        late.bench.blocks.executor.on_certified(&mut late.bench.cx, certificate.claim);
+        late.incoming.on_notarized(&mut late.bench.cx, SLOT);
+        late.bench.blocks.executor.prove(block, Finality::OneRound(certificate));
+        late.bench.blocks.executor.held.forget_certified_up_to(SLOT);
+        assert_eq!(late.take(0, true, late.on(4), &[transfer]).map(|it| it.id()), made);
     }
 }
 
