@@ -10,8 +10,8 @@ use tidewater_chain::{BlockId, EpochNumber, Finality, Hash, Slot, ValidatorId, q
 
 use crate::blocks::Blocks;
 use crate::context::Context;
-use crate::lifecycle::Calls;
 use crate::policy::blocks::MAX_PROVEN;
+use crate::poll::Poll;
 use crate::{Note, Time};
 
 /// What no hash can tie, for one who has nothing of the present yet.
@@ -49,7 +49,7 @@ pub(crate) struct Door {
     words: BTreeMap<(Subject, ValidatorId), Hash>,
     /// The subjects whose last word was not enough.
     open_questions: BTreeSet<Subject>,
-    calls: Option<Calls>,
+    poll: Option<Poll>,
 }
 
 impl Door {
@@ -57,14 +57,14 @@ impl Door {
     pub(crate) fn new(has_sources: bool) -> Self {
         let (waiting, words, open_questions) = Default::default();
         let survey = if has_sources { Survey::DoneAt(Time::ZERO) } else { Survey::NoSources };
-        Self { begun: 0, survey, waiting, words, open_questions, calls: None }
+        Self { begun: 0, survey, waiting, words, open_questions, poll: None }
     }
 
     /// Gives the epoch that had begun before, if another has now.
     pub(crate) fn poll_begun(&mut self, cx: &Context) -> Option<EpochNumber> {
         let before = std::mem::replace(&mut self.begun, cx.chain.begun().number);
         (before != self.begun).then(|| {
-            self.calls = None;
+            self.poll = None;
             before
         })
     }
@@ -119,9 +119,8 @@ impl Door {
     /// The next few present members to ask for their word.
     pub(crate) fn next_to_ask(&mut self, cx: &Context) -> Vec<ValidatorId> {
         let committee = &cx.chain.begun().committee;
-        let new = || Calls::new(cx.me, committee.size().max(usize::from(cx.me) + 1));
-        let interval = cx.spaced(cx.timing.hello_interval);
-        self.calls.get_or_insert_with(new).next(cx.now, interval, |id| committee.contains(id))
+        let poll = self.poll.get_or_insert_with(|| Poll::new(cx, committee));
+        poll.call(cx, cx.spaced(cx.timing.hello_interval), |id, _| committee.contains(id))
     }
 
     /// Keeps the good certificates of a `block` that has not passed. The lowest are needed first.

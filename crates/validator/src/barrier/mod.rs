@@ -21,8 +21,9 @@ use tidewater_chain::{Committee, Header, SLOTS_PER_WINDOW, Slot, ValidatorId, qu
 use tidewater_votor::SKIP_AHEAD_WINDOWS;
 
 use crate::context::Context;
-use crate::lifecycle::{Calls, Lifecycle};
+use crate::lifecycle::Lifecycle;
 use crate::policy::barrier::{OPEN_ROUNDS, QUESTION_LIFE, RETRY, SMALL_INTERVALS, TICK, TIME_PER_PEER};
+use crate::poll::Poll;
 use crate::view::View;
 use crate::{Command, Counter, Hello, Message, Recipients, Time, Welcome};
 
@@ -47,11 +48,10 @@ struct Round {
     nonce: u128,
     /// Who is asked.
     committee: Arc<Committee>,
-    calls: Calls,
     /// Whether every peer has been sent a hello.
     has_gone_round: bool,
     /// What [`last_notar_slot`] makes of each validator's answer.
-    answers: Vec<Option<Slot>>,
+    poll: Poll<Slot>,
 }
 
 impl Barrier {
@@ -74,7 +74,7 @@ impl Barrier {
         let answered = self.rounds.iter().position(|it| it.nonce == welcome.nonce && welcome.voting);
         // It was given after the earlier rounds began, too.
         for round in &mut self.rounds[..answered.map_or(0, |place| place + 1)] {
-            round.answers[usize::from(from)].get_or_insert(last_notar_slot(welcome));
+            round.poll.answer_mut(from).get_or_insert(last_notar_slot(welcome));
         }
     }
 
@@ -93,12 +93,12 @@ impl Barrier {
         let begun = self.waiting.take_if(|_| is_free);
         if let Some(ticket) = begun {
             let (committee, nonce) = (view.committee().clone(), cx.rng.random());
-            let (calls, answers) = (Calls::new(cx.me, committee.size()), vec![None; committee.size()]);
-            self.rounds.push(Round { ticket, nonce, committee, calls, has_gone_round: false, answers });
+            let poll = Poll::new(cx, &committee);
+            self.rounds.push(Round { ticket, nonce, committee, has_gone_round: false, poll });
             cx.effects.count(Counter::BarrierRounds, 1);
         }
         // We may begin to vote only in the midst of a round, and our stake may be needed.
-        if let Some(round) = self.rounds.last().filter(|it| it.answers[usize::from(cx.me)].is_none()) {
+        if let Some(round) = self.rounds.last().filter(|it| it.poll.answer(cx.me).is_none()) {
             self.on_welcome(cx.me, &lifecycle.welcome(view.votor(), round.nonce).0);
         }
         if !self.rounds.is_empty() {
@@ -110,7 +110,7 @@ impl Barrier {
             self.began_at = Some(cx.now);
         }
         let retry = retry_interval(cx, &round.committee);
-        let called = round.calls.next(cx.now, retry, |peer| round.answers[usize::from(peer)].is_none());
+        let called = round.poll.call(cx, retry, |_, answer| answer.is_none());
         round.has_gone_round |= called.is_empty();
         if !called.is_empty() {
             let hello = Message::Hello(Box::new(Hello::for_barrier(round.nonce)));
@@ -121,9 +121,8 @@ impl Barrier {
     /// Ends the rounds in which enough answers count. To be called after an answer, and when the ledger has a new `tip`.
     pub(crate) fn settle(&mut self, cx: &mut Context, tip: &Header) {
         let reached = tip.slot.max(self.skipped_through);
-        let is_passed = |Round { committee, answers, .. }: &Round| {
-            let counted = (0..).zip(answers).filter(|(_, slot)| slot.is_some_and(|slot| slot <= reached));
-            committee.reaches(counted.map(|(id, _)| committee.stake(id)).sum(), quorum::CERTIFICATE)
+        let is_passed = |Round { committee, poll, .. }: &Round| {
+            committee.reaches(poll.stake(committee, |&slot| slot <= reached), quorum::CERTIFICATE)
         };
         if let Some(place) = self.rounds.iter().rposition(is_passed) {
             cx.effects.push(Command::BarrierPassed { ticket: self.rounds[place].ticket, height: tip.height });

@@ -2,14 +2,12 @@
 //!
 //! An honest peer that votes, and has come as far as we have, knows of any such change. One that is in the same doubt does not vote.
 
-use std::collections::BTreeSet;
-
 use tidewater_chain::{
     Committee, EpochNumber, Height, Record, SLOTS_PER_WINDOW, Slot, Stake, ValidatorId, epoch_of, quorum,
 };
 
-use super::Calls;
 use crate::context::Context;
+use crate::poll::Poll;
 use crate::view::View;
 use crate::{EpochMessage, Hello, Message, Time, Unanswered, Welcome};
 
@@ -23,11 +21,8 @@ pub(super) struct Inquiry {
     since: Slot,
     /// That block's height, from the first tick on.
     height: Option<Height>,
-    calls: Calls,
-    /// Those that vote, and have come as far as we have.
-    level: BTreeSet<ValidatorId>,
-    /// Those of them that have then said that they know of no change.
-    agreeing: BTreeSet<ValidatorId>,
+    /// Those that vote and have come as far as we have, and whether each has then said that it knows of no change.
+    poll: Poll<bool>,
     /// By enough of those, or by our operator. The others are still asked.
     pub(super) is_settled: bool,
     /// Only the peers' word is, for our operator's holds for one start.
@@ -36,44 +31,37 @@ pub(super) struct Inquiry {
 
 impl Inquiry {
     pub(super) fn new(cx: &Context, committee: &Committee, nonce: u128) -> Self {
-        let (level, agreeing) = Default::default();
-        let calls = Calls::new(cx.me, committee.size().max(usize::from(cx.me) + 1));
-        Self {
-            nonce,
-            since: cx.tip_slot,
-            height: None,
-            calls,
-            level,
-            agreeing,
-            is_settled: false,
-            is_logged: false,
-        }
+        let poll = Poll::new(cx, committee);
+        Self { nonce, since: cx.tip_slot, height: None, poll, is_settled: false, is_logged: false }
     }
 
     pub(super) fn on_welcome(&mut self, from: ValidatorId, it: &Welcome) {
         if it.nonce == self.nonce && it.voting && it.finalized >= self.since.saturating_sub(SLOTS_PER_WINDOW)
         {
-            self.level.insert(from);
+            self.poll.answer_mut(from).get_or_insert(false);
         }
     }
 
     pub(super) fn on_status(&mut self, from: ValidatorId, known: EpochNumber) {
-        if self.level.contains(&from) && u64::from(known) == epoch_of(self.since) {
-            self.agreeing.insert(from);
+        if let Some(agrees) = self.poll.answer_mut(from) {
+            *agrees |= u64::from(known) == epoch_of(self.since);
         }
     }
 
     /// Whose word is lacking, once it should have come.
     pub(super) fn unanswered(&self, cx: &Context, committee: &Committee, now: Time) -> Option<Unanswered> {
         (!self.is_settled && now >= Time::ZERO + cx.timing.stall).then(|| Unanswered {
-            validators: committee.ids().filter(|id| *id != cx.me && !self.agreeing.contains(id)).collect(),
+            validators: committee
+                .ids()
+                .filter(|&id| id != cx.me && self.poll.answer(id) != Some(&true))
+                .collect(),
             answered_stake: self.agreeing_stake(committee) + committee.stake(cx.me),
             is_confirmed: false,
         })
     }
 
     fn agreeing_stake(&self, committee: &Committee) -> Stake {
-        self.agreeing.iter().map(|&id| committee.stake(id)).sum()
+        self.poll.stake(committee, |&agrees| agrees)
     }
 
     /// To be called on every tick. Says whether the doubt is over, for the change is known or the epoch has outlasted it.
@@ -93,12 +81,12 @@ impl Inquiry {
             cx.effects.write_durably(Record::ChangesKnown(doubted));
         }
         let (known, hash) = (cx.chain.latest_epoch().number, cx.chain.latest_epoch().hash);
-        let is_wanted = |id| committee.contains(id) && !self.agreeing.contains(&id);
-        for peer in self.calls.next(cx.now, cx.spaced(cx.timing.hello_interval), is_wanted) {
+        let is_wanted = |id, agrees: Option<&bool>| committee.contains(id) && agrees != Some(&true);
+        for peer in self.poll.call(cx, cx.spaced(cx.timing.hello_interval), is_wanted) {
             // A peer that knows no more than we do answers only one that claims to be in a later epoch.
             cx.effects
                 .send(peer, Message::Epoch(EpochMessage::Status { known, hash, active: EpochNumber::MAX }));
-            if !self.level.contains(&peer) {
+            if self.poll.answer(peer).is_none() {
                 cx.effects.send(peer, Message::Hello(Box::new(Hello::for_barrier(self.nonce))));
             }
         }

@@ -3,14 +3,12 @@
 //! A copy votes only from a fence, nine windows after it took our links, or from a boundary that is a window away. So it takes
 //! such a gap in what we have seen.
 
-use std::collections::BTreeSet;
-
 use tidewater_chain::{SLOTS_PER_WINDOW, Slot, ValidatorId, quorum};
 use tidewater_votor::{SKIP_AHEAD_WINDOWS, Votor};
 
-use super::Calls;
 use crate::context::Context;
-use crate::{Hello, LoggedVotes, Message, Time, Welcome};
+use crate::poll::Poll;
+use crate::{Hello, LoggedVotes, Time, Welcome};
 
 /// We have cast no vote this far beyond our highest certificate.
 const GAP_SLOTS: u64 = (SKIP_AHEAD_WINDOWS + 3) * SLOTS_PER_WINDOW;
@@ -18,8 +16,7 @@ const GAP_SLOTS: u64 = (SKIP_AHEAD_WINDOWS + 3) * SLOTS_PER_WINDOW;
 #[derive(Debug)]
 struct Question {
     hello: Hello,
-    calls: Calls,
-    answered: BTreeSet<ValidatorId>,
+    poll: Poll,
     /// With over a fifth away, liars can vote and never answer.
     until: Time,
 }
@@ -43,7 +40,7 @@ impl Lapse {
 
     pub(super) fn on_welcome(&mut self, from: ValidatorId, welcome: &Welcome) {
         if let Some(question) = self.question.as_mut().filter(|it| it.hello.nonce == welcome.nonce) {
-            question.answered.insert(from);
+            *question.poll.answer_mut(from) = Some(());
         }
     }
 
@@ -57,22 +54,20 @@ impl Lapse {
         {
             self.nonce = self.nonce.wrapping_add(1);
             let from = (before + GAP_SLOTS).max(first).max(votor.first_slot());
+            let mut poll = Poll::new(cx, committee);
+            *poll.answer_mut(cx.me) = Some(());
             self.question = Some(Question {
                 hello: Hello { log: Some(LoggedVotes::new(from, &[])), ..Hello::for_barrier(self.nonce) },
-                calls: Calls::new(cx.me, committee.size().max(usize::from(cx.me) + 1)),
-                answered: BTreeSet::from([cx.me]),
+                poll,
                 until: cx.now + cx.timing.stall,
             });
         }
         self.question.take_if(|it| {
-            let stake = it.answered.iter().map(|&id| committee.stake(id)).sum();
+            let stake = it.poll.stake(committee, |_| true);
             cx.now >= it.until || committee.reaches(stake, quorum::CERTIFICATE)
         });
-        if let Some(Question { hello, calls, answered, .. }) = &mut self.question {
-            let is_wanted = |id| committee.contains(id) && !answered.contains(&id);
-            for peer in calls.next(cx.now, cx.spaced(cx.timing.hello_interval), is_wanted) {
-                cx.effects.send(peer, Message::Hello(Box::new(hello.clone())));
-            }
+        if let Some(Question { hello, poll, .. }) = &mut self.question {
+            poll.ask(cx, committee, hello);
         }
     }
 }
