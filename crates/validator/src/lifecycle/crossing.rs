@@ -93,12 +93,7 @@ impl Lifecycle {
         }
         let (nonce, log) = (cx.rng.random(), Recovered { fence, is_anchored, ..log.clone() });
         self.life = Life::Rejoining(Box::new(Rejoin::new(cx, committee, first_slot, nonce, &log)));
-        if std::mem::replace(&mut self.phase, Phase::CatchingUp) != Phase::CatchingUp {
-            cx.effects.note(Note::Phase(Phase::CatchingUp));
-        }
-        if std::mem::take(&mut self.serving) {
-            cx.effects.note(Note::Serving(false));
-        }
+        self.report(cx, Phase::CatchingUp, false);
         None
     }
 
