@@ -143,7 +143,7 @@ impl Endpoint {
             Received::Message(message) => return Ok(Some((from, message))),
             Received::Reply(introduction) => self.introduce(&mut step, from, &introduction),
             Received::Errand(peer, datagram) => {
-                let to = self.link(peer)?.introductions_address().ok_or(DropReason::NoSession)?;
+                let to = self.link(peer)?.settled_address().ok_or(DropReason::NoSession)?;
                 outbox.push(Outgoing { peer, to, datagram });
             }
         }
@@ -157,7 +157,7 @@ impl Endpoint {
 
     /// Whether messages of this length, which are about to leave, may be too long for the path to that peer.
     pub fn needs_halves(&self, to: u16, message_bytes: usize) -> bool {
-        message_bytes > MAX_HALF_BYTES && self.link(to).is_ok_and(|mut link| link.needs_halves())
+        message_bytes > MAX_HALF_BYTES && self.link(to).is_ok_and(|mut link| link.mtu.needs_halves())
     }
 
     /// Whether several datagrams that are about to leave for `to` may be offloaded as one run.
@@ -232,9 +232,9 @@ impl Endpoint {
     }
 
     /// Notes that the operating system found a datagram too long for the way to `address`.
-    pub fn on_too_long(&self, now: Duration, peer: u16, address: SocketAddr) {
+    pub fn on_too_long(&self, peer: u16, address: SocketAddr) {
         if let Some(mut link) = self.link(peer).ok().filter(|link| link.route.is_at(address)) {
-            link.mtu.on_refusal(now);
+            link.mtu.on_refusal();
         }
     }
 
@@ -273,7 +273,7 @@ impl Endpoint {
                 survey.troubles.push(Trouble { peer, address: link.route.address(), cause });
             } else if let Some(version) = link.version() {
                 survey.versions.entry(version).or_default().push(peer);
-                if link.loses_long_messages() {
+                if link.mtu.loses_halves() {
                     survey.too_small_mtu.push(peer);
                 } else if link.mtu.is_small() {
                     survey.small_mtu.push(peer);

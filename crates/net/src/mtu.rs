@@ -21,7 +21,6 @@ const TRY_INTERVAL: Duration = Duration::from_millis(500);
 /// The time between rounds. In a large committee it grows, so that all links together begin about 13 a second.
 const ROUND_INTERVAL: Duration = Duration::from_secs(5);
 const ROUND_INTERVAL_PER_VALIDATOR: Duration = Duration::from_millis(75);
-const REFUSAL_LIFETIME: Duration = Duration::from_secs(60);
 
 #[derive(Default)]
 pub(crate) struct PathMtu {
@@ -39,7 +38,6 @@ pub(crate) struct PathMtu {
     /// How many this round has had.
     tries: u8,
     tried_at: Option<Duration>,
-    refused_at: Duration,
 }
 
 impl PathMtu {
@@ -106,15 +104,8 @@ impl PathMtu {
     }
 
     /// Our own interface has refused a datagram for its length.
-    pub(crate) fn on_refusal(&mut self, now: Duration) {
-        (self.whole_misses, self.refused_at) = (MISSES, now);
-    }
-
-    /// For a link whose version has no gauges, where nothing else would show that the MTU has been raised.
-    pub(crate) fn forget_old_refusal(&mut self, now: Duration) {
-        if now >= self.refused_at + REFUSAL_LIFETIME {
-            self.whole_misses = 0;
-        }
+    pub(crate) fn on_refusal(&mut self) {
+        self.whole_misses = MISSES;
     }
 
     fn fits(&self) -> bool {

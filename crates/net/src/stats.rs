@@ -22,7 +22,7 @@ pub enum DropReason {
     Unsolicited,
     /// Received from a peer that shakes hands, or sends errands, too often.
     HandshakeLimit,
-    /// Received from a peer with which we share no protocol version, or of a kind that the link's version lacks.
+    /// Received from a peer with which we share no protocol version.
     WrongVersion,
     /// Received on a new session from another address than the peer's, which may yet answer.
     Elsewhere,

@@ -216,10 +216,10 @@ fn a_validator_that_moves_is_followed_and_found_by_a_peer_that_restarts_later() 
 #[test]
 fn following_and_finding_need_no_introductions() {
     let mut world = World::empty();
-    world.start(speaking(A, 3, 3), elsewhere(1), Gate::Symmetric);
-    world.start(speaking(B, 3, 3), published(B), Gate::Open);
+    world.start(config(A), elsewhere(1), Gate::Symmetric);
+    world.start(config(B), published(B), Gate::Open);
     world.mends_within_ms(2000);
-    world.restart(speaking(B, 3, 3), published(B), Gate::Open);
+    world.restart(config(B), published(B), Gate::Open);
     world.mends_within_ms(2000);
 }
 
@@ -511,29 +511,28 @@ fn a_validator_that_sends_from_another_address_than_it_listens_on_is_reached_whe
     }
 }
 
-/// Their messages differ, so a link would only make both seem healthy while neither counts the other's words.
 #[test]
-fn no_version_of_a_build_with_the_earlier_witnesses_is_spoken() {
-    assert!((1..=2).all(|version| Endpoint::new(speaking(A, version, version)).is_err()));
+fn no_version_before_that_of_the_last_release_is_spoken() {
+    assert!((1..=4).all(|version| Endpoint::new(speaking(A, version, version)).is_err()));
 }
 
 #[test]
 fn a_link_uses_the_newest_version_that_both_speak_and_none_is_a_named_trouble() {
     let mut world = World::linked();
-    world.restart(speaking(A, 3, 3), published(A), Gate::Open);
+    world.restart(speaking(A, 5, 5), published(A), Gate::Open);
     world.mends_within_ms(1000);
     let versions = world.host(B).endpoint.survey(Duration::ZERO).versions;
-    assert_eq!(versions, [(3, vec![0]), (Versions::BUILT.newest, vec![2, 3, 4, 5])].into());
-    world.restart(speaking(B, 4, 4), published(B), Gate::Open);
+    assert_eq!(versions, [(5, vec![0]), (Versions::BUILT.newest, vec![2, 3, 4, 5])].into());
+    world.restart(speaking(B, 6, 6), published(B), Gate::Open);
     world.run_ms(8000);
     assert_eq!(world.deaf(), [(A, B), (B, A)]);
-    for (id, other, version) in [(A, B, 4), (B, A, 3)] {
+    for (id, other, version) in [(A, B, 6), (B, A, 5)] {
         let theirs = Versions { oldest: version, newest: version };
         assert_eq!(world.causes(id), [(other, Cause::WrongVersion(theirs))]);
     }
     assert!(
-        Endpoint::new(speaking(A, 4, Versions::BUILT.newest + 1)).is_err()
-            && Endpoint::new(speaking(A, 4, 3)).is_err()
+        Endpoint::new(speaking(A, 6, Versions::BUILT.newest + 1)).is_err()
+            && Endpoint::new(speaking(A, 6, 5)).is_err()
     );
 }
 

@@ -11,9 +11,7 @@ use std::{
 };
 
 use bytes::Bytes;
-use tidewater_net::{
-    Cause, Config, DropReason, MAX_MESSAGE_BYTES, Network, Priority, Recipients, UdpWire, Versions,
-};
+use tidewater_net::{Cause, DropReason, MAX_MESSAGE_BYTES, Network, Priority, Recipients, UdpWire};
 
 /// Only a broken network waits this long.
 const PATIENCE: Duration = Duration::from_secs(60);
@@ -152,22 +150,6 @@ fn an_interface_with_the_least_mtu_loses_no_message_in_either_family() {
         nodes[0].network.send(Recipients::One(1), Priority::Live, messages.clone());
         assert!(nodes[1].take(messages.len()).iter().all(|(_, message)| messages.contains(message)));
     }
-}
-
-#[test]
-fn a_small_interface_is_named_as_the_cause_where_a_peer_knows_no_halves() {
-    if !is_in_namespace("ip link set lo up mtu 1450") {
-        return;
-    }
-    let [ours, theirs] = [(); 2].map(|()| UdpWire::bind(([127, 0, 0, 1], 0).into()).unwrap());
-    let addresses = [&ours, &theirs].map(|wire| wire.local_addr().unwrap());
-    let old = Config { versions: Versions { oldest: 3, newest: 4 }, ..common::config(1, &addresses) };
-    let (node, _old) =
-        (Node::start(0, ours, &addresses), Network::start(old, Arc::new(theirs), drop).unwrap());
-    wait_until(|| {
-        node.network.send(Recipients::One(1), Priority::Live, vec![vec![0; MAX_MESSAGE_BYTES].into()]);
-        node.network.survey().too_small_mtu == [1]
-    });
 }
 
 fn lacks_ipv6() -> bool {

@@ -4,7 +4,6 @@ use std::sync::Arc;
 use std::sync::mpsc::Sender;
 
 use tidewater_chain::{Committee, EpochNumber};
-use tidewater_net::Versions;
 use tidewater_validator::Validator;
 
 use super::handle::Handle;
@@ -24,10 +23,6 @@ impl EpochWatch {
 
     pub(super) fn look(&mut self, node: &Handle, validator: &Validator) {
         let latest = node.chain.latest_epoch();
-        if latest.number > 0 && node.chain.rules(0).predates_epochs() {
-            let may_be_old = |&peer: &_| node.network.version(peer) < Some(Versions::WITH_EPOCHS);
-            node.inbox.ignore_bans_of(self.roster.ids().filter(may_be_old).collect());
-        }
         if latest.number > self.latest {
             tracing::info!(
                 epoch = latest.number,

@@ -1,6 +1,6 @@
 //! Everything that waits for the core thread.
 
-use std::collections::{BTreeSet, VecDeque};
+use std::collections::VecDeque;
 use std::iter;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
@@ -89,8 +89,6 @@ pub(super) struct Inbox {
     queues: Mailbox<Queues>,
     /// The pieces wake nobody, and go with the next turn.
     surplus: Mutex<(Held, Vec<SurplusPiece>)>,
-    /// See [`Self::ignore_bans_of`].
-    without_epochs: Mutex<BTreeSet<ValidatorId>>,
     metrics: Arc<Metrics>,
 }
 
@@ -107,14 +105,8 @@ impl Inbox {
                 looks_again_at: None,
             }),
             surplus: Mutex::default(),
-            without_epochs: Mutex::default(),
             metrics,
         }
-    }
-
-    /// Peers that know no epochs take a later committee's signatures for forgeries, and ban everyone. That says nothing of us.
-    pub(super) fn ignore_bans_of(&self, peers: BTreeSet<ValidatorId>) {
-        *self.without_epochs.lock() = peers;
     }
 
     /// Decodes and queues what the network has received. `to_archiver` takes the archive's messages, and says how many
@@ -130,12 +122,7 @@ impl Inbox {
         }
         let received = datagrams.len();
         let decode = |(from, bytes)| Some((from, Message::decode(bytes)?));
-        let mut messages: Vec<_> = datagrams.into_iter().filter_map(decode).collect();
-        for (from, message) in &mut messages {
-            if let Message::Pong { banned: banned @ true, .. } = message {
-                *banned = !self.without_epochs.lock().contains(from);
-            }
-        }
+        let messages: Vec<_> = datagrams.into_iter().filter_map(decode).collect();
         self.metrics.count_drops("undecodable", received - messages.len());
         let (mut dropped, mut archived) = ([0; CLASSES.len()], Vec::new());
         let is_forward = |message: &Message| matches!(message, Message::Forward { .. });

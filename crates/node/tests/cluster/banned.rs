@@ -4,7 +4,6 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 
 use tidewater_api::{Code, TransferStatus};
-use tidewater_chain::{Approval, ApprovalTally, Change, Parameter, ValidatorKeys};
 use tidewater_node::Hooks;
 use tidewater_validator::{Command, Event, Machine, Message, Outcome, Time, Validator};
 
@@ -67,58 +66,4 @@ async fn a_banned_validator_sends_its_clients_elsewhere() {
     let metrics = cluster.get(0, "/metrics").await.0.into_body();
     assert!(String::from_utf8_lossy(&metrics).contains("\ntidewater_banned 1"));
     assert!(matches!(cluster.submit(1, &transfer).await.json(), TransferStatus::Final { .. }));
-}
-
-/// Says that it has banned everyone, as release 0.1.0 does once it takes a new committee's signatures for forgeries.
-struct Accuser(Validator);
-
-impl Machine for Accuser {
-    fn handle(&mut self, now: Time, event: Event, out: &mut Vec<Command>) {
-        self.0.handle(now, event, out);
-        for command in out {
-            let Command::Send { messages, .. } = command else { continue };
-            for message in messages {
-                if let Message::Pong { banned, .. } = message {
-                    *banned = true;
-                }
-            }
-        }
-    }
-
-    fn deadline(&self) -> Time {
-        self.0.deadline()
-    }
-
-    fn validator(&self) -> &Validator {
-        &self.0
-    }
-}
-
-#[tokio::test]
-async fn after_a_change_only_peers_that_know_epochs_are_believed_about_a_ban() {
-    let mut cluster = Cluster::new(4);
-    let accuser = || Hooks {
-        machine: Some(Box::new(|validator, _, _| Box::new(Accuser(validator)) as Box<dyn Machine>)),
-        ..Hooks::default()
-    };
-    cluster.configs[3].link_versions = Some([3, 4]);
-    cluster.start_with(3, accuser());
-    (0..3).for_each(|id| cluster.start(id));
-    cluster.wait_for(0, |status| status.serving && status.banned).await;
-
-    let chain = &cluster.test.chain;
-    let proposal = cluster.test.propose(vec![Change::Set(Parameter::Protocol(2))]);
-    let approvals =
-        [0, 1, 2, 3].map(|id| Approval::new(&chain.id(), &proposal, &ValidatorKeys::from_seed(&[id; 32])));
-    let approved = ApprovalTally::new(chain, &proposal, &approvals).unwrap().approved.unwrap();
-    cluster.send(0, "POST", "/v1/proposals", serde_json::to_vec(&approved).unwrap()).await;
-    cluster.wait_for(0, |status| status.boundary_height.is_some()).await;
-    cluster.wait_for(0, |status| !status.banned).await;
-    let transfer = cluster.transfer(0, 0, 1).await;
-    assert!(matches!(cluster.submit(0, &transfer).await.json(), TransferStatus::Final { .. }));
-
-    cluster.stop(3);
-    cluster.configs[3].link_versions = None;
-    cluster.start_with(3, accuser());
-    cluster.wait_for(0, |status| status.banned).await;
 }

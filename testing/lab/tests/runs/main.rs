@@ -144,15 +144,15 @@ fn capacity_ends_at_the_block_limit_and_leaves_nothing_behind() {
     assert_eq!(fs::read_dir(dir.path().join("out")).unwrap().count(), 0);
 }
 
-/// The one that ends without version 3 could not have spoken to anyone at the start, and the run checks every link at its end.
+/// The one that ends without version 5 could not have spoken to anyone at the start, and the run checks every link at its end.
 #[test]
 fn validators_cross_a_version_and_move_one_by_one_under_load() {
-    let moves = ["", "moved = true", "nat = true", "nat = true", "", "link_versions = [4, 6]"];
+    let moves = ["", "moved = true", "nat = true", "nat = true", "", "link_versions = [6, 6]"];
     let mut scenario = "validators = 6\naccounts = 100\nrate = 100\nseconds = 32\nslot_ms = 100\n".to_owned();
     for (id, life) in moves.into_iter().enumerate() {
         let (at_s, stake) = (1 + 5 * id, if id < 2 { 18 } else { 16 });
         scenario += &format!(
-            "[[group]]\nname = 'g{id}'\ncount = 1\nstake_percent = {stake}\nlives = [{{ link_versions = [3, 3] }}, {{ {life} }}]\n\
+            "[[group]]\nname = 'g{id}'\ncount = 1\nstake_percent = {stake}\nlives = [{{ link_versions = [5, 5] }}, {{ {life} }}]\n\
              [[fault]]\nat_s = {at_s}\naction = 'restart'\nvalidators.group = 'g{id}'\n"
         );
     }

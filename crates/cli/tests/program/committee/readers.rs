@@ -113,7 +113,7 @@ fn validators_does_not_pass_off_the_committee_of_a_node_that_is_cut_off_as_the_p
     chain.enact();
     chain.votes_in(1, [0]);
     chain.kill(0..1);
-    chain.set(0, "link_versions = [4, 4]");
+    chain.set(0, "link_versions = [6, 6]");
     chain.set(1, "link_versions = [5, 5]");
     chain.start(0..2);
     chain.votes_in(1, [0]);

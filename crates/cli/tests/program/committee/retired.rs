@@ -66,7 +66,7 @@ fn a_machine_remembers_which_keys_have_retired_when_its_disk_is_lost() {
 /// The honest member is the victim's source, but the two have no version of the links in common.
 fn reach_only_as_a_source(chain: &mut Chain) {
     chain.running.remove(&HONEST);
-    chain.set(HONEST, "link_versions = [4, 4]");
+    chain.set(HONEST, "link_versions = [6, 6]");
     chain.start(HONEST..3);
     chain.votes_in(1, [HONEST]);
 }
@@ -239,7 +239,7 @@ fn sleep_through_rival_changes(away: impl Fn(&mut Chain)) -> (Chain, Value) {
     let hash = chain.status(HONEST)["epoch_hash"].clone();
     chain.kill(RETIRED..VICTIM);
     chain.kill(HONEST..3);
-    [RETIRED, HONEST].into_iter().for_each(|id| chain.set(id, "link_versions = [4, 4]"));
+    [RETIRED, HONEST].into_iter().for_each(|id| chain.set(id, "link_versions = [6, 6]"));
     chain.replace_machine(RETIRED);
     chain.init(RETIRED..VICTIM);
     chain.start(RETIRED..VICTIM);
