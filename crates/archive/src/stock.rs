@@ -49,7 +49,7 @@ impl Stock {
         self.held_up
     }
 
-    /// Whether a copy stays only because peers do not read their shares when asked, as those of release 0.2.0 do not.
+    /// Whether a copy stays only because peers do not read their shares when asked.
     pub fn is_audit_ignored(&self) -> bool {
         self.is_audit_ignored
     }

@@ -39,14 +39,6 @@ fn disks_that_are_emptied_faster_than_shares_are_remade_lose_no_block() {
     assert_eq!(world.lost_to_disks_in_turn(1.0), [0; 0], "these volumes are lost");
 }
 
-#[test]
-#[should_panic(expected = "nothing is dropped")]
-fn blocks_are_dropped_while_most_peers_are_yet_to_be_upgraded() {
-    let mut world = crate::last_copies::with_one_upgraded();
-    world.run_for(60.0);
-    assert!(world.members[0].disk.first > 1, "nothing is dropped");
-}
-
 /// The kernel may queue an answer's chunks as one packet, which a queue of 37 kB drops whole.
 #[test]
 #[should_panic(expected = "the old block does not get through short queues")]

@@ -200,8 +200,8 @@ fn the_slots_of_a_sound_volume_among_lost_ones_are_found() {
     }
 }
 
-/// All but validator 0 are of 0.2.0, which takes no notice of an audit.
-pub(crate) fn with_one_upgraded() -> World {
+/// All but validator 0 take no notice of an audit.
+fn with_audits_ignored() -> World {
     let mut world = roomy(&[1; 5], &TRANSFERS);
     world.members[0].lie = |all| all.retain(|it| !matches!(it, Message::Audit(_)));
     world.members[0].disk.room = 0;
@@ -211,7 +211,7 @@ pub(crate) fn with_one_upgraded() -> World {
 /// The cells that they send may be sound only in their kernels' caches.
 #[test]
 fn the_last_copy_stays_beside_peers_that_answer_no_audit_and_its_holder_says_why() {
-    let mut world = with_one_upgraded();
+    let mut world = with_audits_ignored();
     world.members.iter_mut().for_each(|member| member.disk.room = 0);
     world.run_for(60.0);
     let says = |world: &World| (world.stock(0).held_up(), world.stock(0).is_audit_ignored());

@@ -21,8 +21,6 @@ const LEAST_TIME: Duration = Duration::from_millis(1);
 /// The proxy of `ops/haproxy.cfg` allows an address 200 requests a second, and other programs may share ours.
 const PROXY_SPACING: Duration = Duration::from_millis(10);
 
-const OUTDATED: &str =
-    "has no /v1/barrier, so it cannot confirm that we are up to date; it needs release 0.2.0 or later";
 const NO_RELAY: &str = "takes no transfers from us, for it";
 
 #[derive(Clone, Copy, PartialEq)]
@@ -46,7 +44,6 @@ struct Record {
     lies: u64,
     /// When we asked for the last barrier of its that we have reached, unless it has refused one since.
     confirmed_at: Option<Instant>,
-    is_outdated: bool,
     fault: Option<Fault>,
     /// Whether transfers can be passed on to it, once that has been tried.
     relay: Option<Result<(), Fault>>,
@@ -85,7 +82,6 @@ impl Source {
             blocks: 0,
             lies: 0,
             confirmed_at: None,
-            is_outdated: false,
             fault: None,
             relay: None,
             is_dead_end: false,
@@ -121,13 +117,8 @@ impl Source {
 
     /// A barrier that we `asked_at` this time has ended. Unless there is a `fault`, we have reached it.
     pub(super) fn on_barrier(&self, asked_at: Instant, fault: Option<&Fault>) {
-        let (mut record, code) = (self.record.lock(), fault.and_then(Fault::code));
-        if fault.is_none() || code == Some(Code::CatchingUp) {
-            record.confirmed_at = fault.is_none().then_some(asked_at);
-        }
-        let is_outdated = code == Some(Code::NotFound);
-        if !std::mem::replace(&mut record.is_outdated, is_outdated) && is_outdated {
-            tracing::warn!(source = %self.endpoint, "this source {OUTDATED}");
+        if fault.is_none_or(|it| it.code() == Some(Code::CatchingUp)) {
+            self.record.lock().confirmed_at = fault.is_none().then_some(asked_at);
         }
     }
 
@@ -211,12 +202,7 @@ impl Source {
             since_moved_ms: age.map(|age| age.as_millis() as u64),
             blocks: record.blocks,
             lies: record.lies,
-            fault: record
-                .fault
-                .as_ref()
-                .map(Fault::to_string)
-                .or_else(|| record.is_outdated.then(|| OUTDATED.to_owned()))
-                .or(no_relay),
+            fault: record.fault.as_ref().map(Fault::to_string).or(no_relay),
             takes_no_transfers: !record.takes_transfers(),
         }
     }

@@ -132,7 +132,7 @@ impl Barrier {
 
     fn is_free(&self, cx: &Context, committee: &Committee) -> bool {
         let gap = match self.rounds.last() {
-            None => interval(cx, committee),
+            None => interval(committee),
             Some(last) if last.has_gone_round && self.rounds.len() < OPEN_ROUNDS => {
                 retry_interval(cx, committee)
             }
@@ -144,14 +144,13 @@ impl Barrier {
 
 /// While a round is open, a peer is sent a hello so seldom.
 fn retry_interval(cx: &Context, committee: &Committee) -> Duration {
-    cx.spaced(RETRY).max(interval(cx, committee))
+    cx.spaced(RETRY).max(interval(committee))
 }
 
 /// The least time from the start of one round to that of the next.
-fn interval(cx: &Context, committee: &Committee) -> Duration {
+fn interval(committee: &Committee) -> Duration {
     let ([shortest, longest], for_all) = (SMALL_INTERVALS, TIME_PER_PEER * committee.size() as u32);
-    let least = if cx.chain.rules(0).predates_epochs() { longest } else { shortest };
-    (2 * for_all).clamp(least, longest).max(for_all)
+    (2 * for_all).clamp(shortest, longest).max(for_all)
 }
 
 /// Every slot after our ledger's tip, up to this one, has a skip certificate.

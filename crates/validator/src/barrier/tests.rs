@@ -1,4 +1,4 @@
-use tidewater_chain::{Chain, Claim, Recovered};
+use tidewater_chain::{Claim, Recovered};
 
 use super::*;
 use crate::testing::{Bench, view};
@@ -134,11 +134,8 @@ fn an_unanswered_round_is_retried_until_its_question_is_too_old() {
 }
 
 #[test]
-fn a_small_committee_of_protocol_2_passes_barriers_back_to_back() {
+fn a_small_committee_passes_barriers_back_to_back() {
     let mut asker = Asker::among(10);
-    let mut genesis = asker.bench.cx.chain.genesis().clone();
-    genesis.protocol = 2;
-    asker.bench.cx.chain = Chain::reopen(genesis).unwrap().into();
     for ticket in 2..=50 {
         asker.hear(1..=6, AT_GENESIS);
         asker.ask(ticket);
