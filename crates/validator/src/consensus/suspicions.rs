@@ -37,13 +37,8 @@ struct Tally {
 
 impl Suspicions {
     /// Whether enough suspect the leader of `slot` that we are to vote to skip it.
-    ///
-    /// Validators of release 0.1.0 cast that vote with no pre-vote. If we suspect the leader too, we join a fifth that has.
-    pub(super) fn is_shared(&self, votor: &Votor, slot: Slot) -> bool {
-        self.windows.get(&Window::of(slot)).is_some_and(|it| {
-            let has_begun = votor.committee().reaches(votor.skip_stake(slot), quorum::SOME_HONEST);
-            it.sums.sum().is_some() || (it.ours.is_some() && has_begun)
-        })
+    pub(super) fn is_shared(&self, slot: Slot) -> bool {
+        self.windows.get(&Window::of(slot)).is_some_and(|it| it.sums.sum().is_some())
     }
 
     /// To be called on every tick for as long as we suspect the leader of `window`.
