@@ -293,6 +293,7 @@ A page called *attacked* tells of an attempt to break a design, and is listed af
 ## The code and its checks
 
 - [Components that own their state](components.md): the shape of the validator
+- [One gate, one poll and one stall](one-gate.md): what merging them saved, what went with the old programs, and why there are four downloaders
 - [Model-checking the real voting code](model-check.md): every interleaving of a few slots
 - [The simulator](simulator.md): seeds, and the bugs that they found
 - [The seeds of 0.2.0](seeds-of-0.2.0.md): the large run, what it found, and what made seeds cheaper
