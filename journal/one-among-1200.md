@@ -158,3 +158,34 @@ So the third pass gains 9% when idle, and nothing beyond the noise at full load.
 | **all** | **112** | **468** | **220** |
 
 0.1.0 could not be measured so, for it does not read the key files that the lab now writes.
+
+## A fourth pass: prefetches in bursts
+
+This was a Zen 5 with AVX-512 in a virtual machine. Eight cores were set aside, but the other 24 had a load of 100 to 230, and **one unchanged program took 382 to 539 ms a second** within half an hour. So only neighbouring runs compare.
+
+**Our prefetches hardly overlapped.** Reading a row took about 140 ns though it was asked for sixteen rows ahead, where a bare loop in C took 22. Four fifths of the loop's samples were on the prefetch itself.
+We think that it cannot retire until its page has been looked up, which is slow with nested paging. Then only those overlap that fit the processor's window together, and ours were hundreds of instructions apart.
+So the ledger now asks for 32 at a time in a short loop, and execution goes table by table for 32 transfers, where it had three stages six apart.
+
+| ten million accounts, with LTO | `60094963` | in bursts |
+|---|---|---|
+| the core thread at 48,000/s, as a median of three | 123 | **97** |
+| all threads at 48,000/s, alternately | 449; 478; 433 | **420; 467; 408** |
+| all threads at 1,000/s | 126; 127; 120 | 132; 120; 123 |
+| a snapshot after full blocks, in seconds, side by side | 1.50; 0.92; 0.95 | **0.86; 0.70; 0.62** |
+| a first snapshot | 2.30; 1.92; 1.37 | 1.54; 1.32; 1.36 |
+| executing a live transfer; finalizing it, in ns, once | 545; 274 | 475; 159 |
+
+**Both targets are still missed, and under protocol 2 we are level with 0.3.0.** Alternately, 0.3.0 took 419, 400 and 387 and this build 412, 378 and 399. At 1,000/s they took 121, 114 and 96, and 134, 112 and 115.
+For that `withhold_upgrade` had to be cut from the config that `solo` writes, for 0.3.0 does not know it.
+
+What is left at 48,000/s is signatures 129, the core 97, receiving 63, sending 51, the archive 28, the workers 22, votes 16 and the disk 15. Without AVX-512 signatures are half of all, and nearly all of that is the sum and the square roots.
+Switching and waking threads are a seventh of the samples, and a quarter when idle. Half of the wake-ups are the receiver's.
+
+**The first snapshot no longer sorts while payments wait,** for a launch has hashed the genesis beforehand since `687c22fb`. Its hashing rests between bursts of 2 ms, and its saving writes 32 MB a second. Neither was measured among 1,200 again.
+
+| tried, and left out | what it gave |
+|---|---|
+| Huge pages for the whole heap, by `MIMALLOC_ALLOW_THP=1` | 386 and 368 against 382 and 392, with the core unchanged. We did not check how many it got |
+| Reading a snapshot's rows in the order of their numbers | nothing, in the loop in C |
+| Remembering a batch's new keys in a loop of their own | nothing: the stores still took 10 ms a second |

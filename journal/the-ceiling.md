@@ -78,3 +78,27 @@ So the draw alone moves it by as much as was seen, and either way. We did not re
 - **Closing a slice on a worker** would take 7% off the leader's core thread, and its tree 4% more. But a leader's own slices would then come back later, and out of step with its cadence.
 - **Page faults** were 4% of the core thread, nearly all in a block's body while the heap still grew. Nothing was changed.
 - **Holding back by the size of recent blocks,** and not by their limit, would shorten a backlog by a third. Two censors in a row could then have clients refused.
+
+## Ten validators on three cores
+
+The cores were set aside, on a machine whose others were overloaded. While its host stole a tenth or more and files were being copied on those cores, `60094963` carried 74% of its best in `bench-overload`, and collapsed in the steep one to 4,600 a second with 762,703 unanswered.
+Both had slots of up to 2.2 s and a late generator. These later runs had 1 or 2% stolen. Each ran once, with LTO.
+
+| | best, a second | in the overload | unanswered | slowest outcome | the backlog ends at |
+|---|---|---|---|---|---|
+| `bench-overload`, with the changes below and [prefetches in bursts](one-among-1200.md#a-fourth-pass-prefetches-in-bursts) | all 14,000 | 23,315 | 0 | 1,470 ms | 62 s |
+| `bench-overload-steep` on `60094963`, with a generator 13 ms late | 25,313 | 19,116 (76%) | 0 | 1,724 ms | 94 s |
+| the same with the changes | 26,430 | **18,854 (71%)** | 0 | 1,304 ms | 88 s |
+
+**The steep one still misses its 90%, and the changes did not move it.** The first passes, but its steps are too low to find this processor's best.
+
+A profile of an overload gave the core a quarter, and the streams' thread a fifth. Saying `busy` is the smaller part of that: the thread takes a sixth at 14,000 a second too, for it wakes, reads and writes for each millisecond's lines.
+A validator takes 0.16 to 0.18 of its 0.3 cores at a few thousand a second, so what the flood takes comes out of the smaller part.
+
+| change | in a profile without LTO, once each |
+|---|---|
+| After a chunk of nothing but `busy`, a stream gathers its answers for 10 ms. They are written without the JSON library | that thread from 17.7 to 16.0%, with a tenth more refusals |
+| What the outbox's review reads of a transfer lies together, and is fetched in a loop of its own. With LTO the review had taken 5% | about a quarter less, which is near the noise |
+
+To reach 90%, a full node would have to stop reading its streams for a while, and a backlog be reviewed only when a block or a window ends. Both change what clients or leaders see, and neither was built.
+No run here showed the flow's fixes [860](bugs/bug-860-the-order-of-a-short-fan-out.md) and [861](bugs/bug-861-an-overload-passes-for-an-accident.md) at fault, but these lines are never full, so that says little.
