@@ -771,6 +771,7 @@ The first 47 are numbered by their harm, worst first. Those that are still open 
 - [701. One peer's flood passed for a slow machine](bugs/bug-701-a-flood-passes-for-a-backlog.md)
 - [702. Those who came back could not gain on the chain](bugs/bug-702-too-small-a-share-to-gain.md)
 - [703. Validators that said they trailed switched off the checks of time](bugs/bug-703-trailing-excused-everybody.md)
+- [930. With short slots, a validator trailed for ten blocks after it had recovered](bugs/bug-930-trailing-at-short-slots.md)
 - [810. A payout took a nonce for a height, and stopped searching](bugs/bug-810-a-nonce-passed-for-a-height.md)
 - [811. `genesis` refused an export with a frozen account](bugs/bug-811-an-export-that-genesis-refused.md)
 - [812. A dry run said that a frozen account would pay](bugs/bug-812-a-dry-run-of-a-frozen-payer.md)

@@ -49,7 +49,7 @@ impl Trailing {
         }
         let previous = self.head.replace((block, cx.now));
         // Certificates come in a heap after a pause or a rush, and then say the same thing.
-        if cx.now < self.judged_at + cx.timing.patience || cx.chain.leader(block.slot) == cx.me {
+        if cx.now < self.judged_at + cx.timing.heap || cx.chain.leader(block.slot) == cx.me {
             return;
         }
         let tip = cx.tip_slot;

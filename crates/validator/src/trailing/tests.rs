@@ -1,6 +1,7 @@
 use tidewater_chain::{Hash, Stake, Window};
 
 use super::*;
+use crate::policy::Timing;
 use crate::testing::{Bench, view};
 
 const SLOT: Duration = Duration::from_millis(400);
@@ -134,4 +135,21 @@ fn our_reports_count_again_once_a_slot_waits_for_our_workers_and_a_stall_ends_al
     bench.wait(bench.cx.timing.stall);
     bench.trailing.tick(&mut bench.cx, bench.consensus.votor(), false);
     assert_eq!(bench.cx.lateness, Lateness::OnTime);
+}
+
+#[test]
+fn every_block_counts_however_short_the_slot() {
+    for slot_time in [100, 200, 400, 800].map(Duration::from_millis) {
+        let mut bench = swamped(&[1; 20]);
+        bench.cx.timing = Timing::new(slot_time);
+        bench.wait(2 * SLOT);
+        let slots = others_slots(&bench).take(20).enumerate();
+        let trails = Vec::from_iter(slots.map(|(count, slot)| {
+            bench.wait(slot_time);
+            bench.cx.tip_slot = if count < 10 { 0 } else { slot };
+            bench.trailing.on_notarized(&mut bench.cx, view!(bench), BlockId { slot, hash: Hash::ZERO });
+            bench.cx.is_trailing()
+        }));
+        assert_eq!(trails, [&[false; 2][..], &[true; 12], &[false; 6]].concat(), "{slot_time:?}");
+    }
 }

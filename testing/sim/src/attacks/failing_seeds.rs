@@ -63,3 +63,8 @@ fn a_change_follows_a_turnover_whose_leavers_stop_at_once() {
 fn history_that_was_filled_in_from_the_leavers_outlasts_a_restart() {
     assert_passes(3_003_001_023);
 }
+
+#[test]
+fn one_that_trailed_leads_again_soon_after_the_healing_with_short_slots() {
+    assert_passes(4_072_350_048);
+}
