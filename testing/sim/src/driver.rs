@@ -194,7 +194,9 @@ impl World<'_> {
                 let batch = batch.ok_or_else(|| Stop::Violation("answers", format!("no ticket {ticket}")))?;
                 self.oracle.on_admitted(self.now, host.id, batch, &verdicts)?;
             }
-            Command::Note(Note::Resigned { slot, .. }) => self.oracle.on_resigned(self.now, index, slot),
+            Command::Note(Note::Resigned { slot, is_timely }) => {
+                self.oracle.on_resigned(self.now, index, slot, is_timely)
+            }
             other => self.oracle.on_command(self.now, host.id, &other, &host.disk)?,
         }
         Ok(())

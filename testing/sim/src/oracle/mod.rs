@@ -274,9 +274,9 @@ impl<'a> Oracle<'a> {
     }
 
     /// Only the plan says who is starved.
-    pub(super) fn on_resigned(&mut self, now: Micros, host: HostId, slot: Slot) {
+    pub(super) fn on_resigned(&mut self, now: Micros, host: HostId, slot: Slot, is_timely: bool) {
         if self.plan.was_starved(host, now) {
-            self.progress.on_resigned(now, slot);
+            self.progress.on_resigned(now, slot, is_timely);
         }
     }
 

@@ -87,8 +87,10 @@ pub(super) struct Progress<'a> {
     /// By epoch.
     highest_certified: BTreeMap<u64, Slot>,
     first_skip_at: BTreeMap<Window, Micros>,
-    /// The windows that starved leaders have resigned.
-    resigned: BTreeSet<Window>,
+    /// The windows that starved leaders have resigned, and whether they did so ahead of time.
+    resigned: BTreeMap<Window, bool>,
+    /// The last window that was lost by a late resignation.
+    broken_off: Option<Window>,
 }
 
 impl<'a> Progress<'a> {
@@ -108,15 +110,16 @@ impl<'a> Progress<'a> {
             news_at: 0,
             highest_certified: BTreeMap::new(),
             first_skip_at,
-            resigned: BTreeSet::new(),
+            resigned: BTreeMap::new(),
+            broken_off: None,
         }
     }
 
     /// It is no excuse for a window that some had already voted to skip.
-    pub(super) fn on_resigned(&mut self, now: Micros, slot: Slot) {
+    pub(super) fn on_resigned(&mut self, now: Micros, slot: Slot, is_timely: bool) {
         let window = Window::of(slot);
         if self.first_skip_at.get(&window).is_none_or(|&at| at >= now) {
-            self.resigned.insert(window);
+            self.resigned.entry(window).or_insert(is_timely);
         }
     }
 
@@ -305,7 +308,7 @@ impl<'a> Progress<'a> {
         if now <= self.plan.heal_at {
             self.height_at_healing = self.height_at_healing.max(header.height);
         }
-        for slot in header.skipped_slots().chain([header.slot]).filter(|_| is_news) {
+        for slot in header.skipped_slots().filter(|_| is_news) {
             let leader = self.chain.leader(slot);
             let doubted_at = self.first_skip_at.get(&Window::of(slot)).copied().unwrap_or(now);
             // Nobody prepares for a window beyond those that may be skipped ahead, so its words wait for a sync.
@@ -313,15 +316,25 @@ impl<'a> Progress<'a> {
             let excused = (is_sudden && self.plan.disk_allowance() > 0)
                 || doubted_at
                     <= self.owed_since(leader, slot).saturating_add(SETTLING + self.plan.disk_allowance())
-                || self.resigned.contains(&Window::of(slot))
+                || self.resigned.get(&Window::of(slot)) == Some(&true)
                 || self.runners.get(&leader).is_some_and(|it| it.led == Some(Window::of(slot)));
-            require!(
-                slot == header.slot || excused,
-                "honest leaders",
-                "slot {slot} of {leader} is skipped, from {} ms on",
-                doubted_at / MS
-            );
+            if !excused {
+                self.on_lost(slot, doubted_at)?;
+            }
         }
+        Ok(())
+    }
+
+    /// Only a starved leader may lose a slot, by resigning in its turn, and not just after another has: promise B14.
+    fn on_lost(&mut self, slot: Slot, doubted_at: Micros) -> Verdict {
+        let (window, leader, ms) = (Window::of(slot), self.chain.leader(slot), doubted_at / MS);
+        let has_resigned = self.resigned.contains_key(&window);
+        require!(has_resigned, "honest leaders", "slot {slot} of {leader} is skipped, from {ms} ms on");
+        let is_second = self
+            .broken_off
+            .replace(window)
+            .is_some_and(|it| it.plus(1) == window && self.chain.leader(it.first()) != leader);
+        require!(!is_second, "two leaders in a row", "{leader} too resigns late, slot {slot} at {ms} ms");
         Ok(())
     }
 
@@ -377,5 +390,43 @@ impl<'a> Progress<'a> {
         }
         require!(now < deadline, "live once healed", "{missing}");
         Ok(false)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use tidewater_chain::BlockId;
+
+    use super::*;
+    use crate::cluster::Cluster;
+
+    #[test]
+    fn a_late_resignation_may_cost_a_window_but_not_that_of_a_second_leader_in_a_row() {
+        let plan = Plan::calm(0, vec![1; 5]);
+        let chain = Cluster::new(&plan).chain;
+        let leader = |window| chain.leader(Window(window).first());
+        let first = (1..).find(|&it| leader(it) != leader(it + 1)).unwrap();
+        let verdict = |resignations: [Option<bool>; 2]| {
+            let mut progress = Progress::new(&plan, chain.clone());
+            for id in 0..5 {
+                progress.on_start(0, id, 0, &Recovered::default());
+                progress.on_phase(plan.heal_at, id, Phase::Voting);
+            }
+            let now = plan.heal_at + SETTLING + 1;
+            for (window, is_timely) in (first..).zip(resignations) {
+                is_timely.inspect(|&it| progress.on_resigned(now, Window(window).first(), it));
+            }
+            let parent = BlockId { slot: Window(first).first() - 1, ..chain.genesis_block() };
+            let header = Header { slot: Window(first + 2).first(), parent, ..Header::GENESIS };
+            progress.runners.values_mut().for_each(|it| it.frontier_since = now);
+            match progress.on_final(now, 0, &header, true) {
+                Err(Stop::Violation(check, _)) => check,
+                _ => "",
+            }
+        };
+        assert_eq!(verdict([Some(true), Some(true)]), "");
+        assert_eq!(verdict([Some(true), Some(false)]), "");
+        assert_eq!(verdict([Some(false), Some(false)]), "two leaders in a row");
+        assert_eq!(verdict([Some(true), None]), "honest leaders");
     }
 }
