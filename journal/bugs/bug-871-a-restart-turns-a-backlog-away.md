@@ -13,3 +13,6 @@ A forecast cannot kill all its validators. With one kept running, nothing expire
 So the scenario still misses its aim that none expires, as the build before did. We did not trace those few.
 
 **The test** is `nor_after_a_restart_until_…` in [the forwarder's tests](../../crates/validator/src/forwarder/tests.rs). The failure was seen in the scenario, before the test was written.
+
+**The fix is not enough.** A model that wrote none of it played the scenario twice more with the fix, on a crowded machine. One run's times were void. In the other, 16,988 transfers were told `busy` and 2,148 expired, which is like the figures before the fix. No promise of safety broke.
+The first block after the restart held one transfer, which ends the exemption, and the blocks then doubled up to 12,744 and fell to 2,145. Which limit said `busy` was not traced.
