@@ -35,7 +35,7 @@ Each survivor was replayed only once it had reached the highest receipt's height
 | **A survivor's height, read as the payout ended, covered under 6,000 lines** | **23**, with 5,024 to 5,999 |
 
 So reading a node early gives just such a count in one run of eight. The first run's data is gone, so this shows a sufficient cause, and cannot show that it was that run's.
-In the 177th run the script resumed the payout before the survivors served, and `pay` gave 3. It had no receipt yet. Run again on the kept folders, it paid 6,000 lines once.
+In the 177th run the script resumed the payout before the survivors served, and `pay` said to run it again. It had no receipt yet. Run again on the kept folders, it paid 6,000 lines once.
 
 **The code** leaves no receipted block out while nobody lies. A validator counts even its own vote only once that is synced, and the sync covers the block and the certificates before it. The store forgets votes only below its last final block. So [both rounds](succession.md#which-block-to-build-on) leave their trace in the testaments.
 From reading only: a lone survivor that dies between logging a final block and the descendant that proves it may lack a header, and `succeed` would then refuse.
@@ -54,7 +54,7 @@ The same model led one chain of eight through them all, on a crowded machine, wi
 | A standby that the chain needs | It voted after 2.7 s |
 | Half is lost: `export`, and a succession | The chain moved 1.6 s after the start |
 | The three changes on a chain born with protocol 3, with 156 to 284 MB of shares | A stake's 0.1% copied nothing. An admission of 11% copied about 7%, and such a removal about 9%. On the chain from 0.3.0 the stake's change copied 23 MB of old shares, as the guide warns |
-| A quarter of four is gone, under 9 million transfers | Dropping went on after a minute. From its first release the log stayed between 405 and about 800 MB. Shares grew with the chain |
+| A quarter of four is gone, under 9 million transfers | Dropping went on after a minute. From its first release the log stayed between 405 and 749 MB, sampled every 20 s. Shares grew with the chain |
 
 The log's room comes back in files of 256 MB, after some checkpoints, so three shorter runs showed it only growing. No unsynced write was lost in a power cut, and the standby took folders, not volumes.
 An entry, a proposal, an approval, a testament and a config were re-saved in 127 ways. Each gave the clean file's result or a refusal. Attacks on the fixes of 840 to 842 found bugs [901](bugs/bug-901-no-word-of-a-succession.md) and [905](bugs/bug-905-a-failed-export-left-its-proof.md).
