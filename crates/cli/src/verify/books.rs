@@ -32,7 +32,9 @@ pub(super) fn read_accounts(path: &Path, out: Output) -> Result<Vec<Address>> {
             Err(anyhow!("{payee} has a tag, and only a whole account has a balance; list {}", payee.address))
         }
     };
-    crate::table::read_addresses(path, out)?.into_iter().map(account).collect()
+    let payees = crate::table::read_addresses(path, out)?;
+    anyhow::ensure!(!payees.is_empty(), "{} lists no address; fill it, or drop --addresses", path.display());
+    payees.into_iter().map(account).collect()
 }
 
 pub(super) fn check(

@@ -27,7 +27,9 @@ fn the_books_are_saved_from_a_validator_or_a_follower_and_checked_offline() {
     assert_eq!(names.find(|it| it.starts_with("late.bin") || it.ends_with(".part")), None);
     folder.write("ours.csv", format!("address\n{bo}\n{nobody}\n{bo}\n"));
     let genesis: Value = serde_json::from_str(&folder.read("genesis.json")).unwrap();
+    folder.write("none.csv", "address\n");
     for (file, saved) in saved {
+        folder.fails(&format!("verify {file} --addresses none.csv"), &["none.csv lists no address"]);
         let books = folder.json(&format!("verify {file} --addresses ours.csv"));
         assert!(
             ["height", "unix_ms", "earliest_ms", "latest_ms", "root"]
