@@ -786,5 +786,6 @@ The first 47 are numbered by their harm, worst first. Those that are still open 
 - [861. The start of an overload passed for an accident](bugs/bug-861-an-overload-passes-for-an-accident.md)
 - [850. Python gave a snapshot's date, and not that it was in doubt](bugs/bug-850-books-hide-a-doubtful-date.md)
 - [890. A quick majority of forgers hid a retirement](bugs/bug-890-a-quick-majority-of-forgers.md): every node now gets nine slots
+- [891 to 895. The wait for every node, and an empty list](bugs/bug-891-the-wait-for-every-node.md): short timeouts, waits paid twice, and a watch that began late
 - [950. Under protocol 3, very slow workers lose leader after leader](bugs/bug-950-a-run-is-one-job.md): a run of half signatures is one job
 - [951. The repair storm's liar gave up every large block](bugs/bug-951-the-storms-liar-gave-up.md): so storms under load showed little

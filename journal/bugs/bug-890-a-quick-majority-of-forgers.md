@@ -30,7 +30,7 @@ The first try lost the nearest node its place, because its receipt had taken nin
 ## What is left
 
 - An honest node that is down, or takes over nine slots, is not heard.
-- With a timeout under 7.2 s, the receipt of one's own transfer waits only half of it.
+- With a timeout under 4.8 s, the receipt of one's own transfer [waits only three quarters of it](bug-891-the-wait-for-every-node.md).
 - Signing goes by a majority's height, as D236 says. Forgers can thus make a transfer that expires at once or late, but can prove no false outcome for it.
 
 **The tests.** `a_quick_majority_of_forgers_hides_…` was an expected failure. It, two more in Rust and three in TypeScript failed before the fix. `a_silent_node_costs_a_till_nine_slots_once` and `a silent node holds up only a client's first receipt` bound the price.

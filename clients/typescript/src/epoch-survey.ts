@@ -48,7 +48,8 @@ export class EpochSurvey {
     };
     const waitedMs = stopwatch();
     // A failure here is no call's, so it is not reported. But those that have kept a receipt back must not be asked next.
-    await this.validators.quietFork().survey(hear, undefined, count);
+    // It vouches for later calls too, so a call's timeout must not cut it short.
+    await this.validators.quietFork(undefined, Infinity).survey(hear, undefined, count);
     if (waitedMs() >= this.validators.options.patienceMs)
       for (const url of this.validators.urls) if (!heard.has(url)) this.validators.demote(url);
     const [statuses, latest] = [[...heard.values()], this.epochs.chain.epochs.at(-1)!];

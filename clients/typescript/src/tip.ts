@@ -100,10 +100,10 @@ export class Tip {
     wait.abort();
   }
 
-  /** The same for the receipt of a transfer that this call has sent, which a silent node must not keep until time is up. */
-  async refreshEpochsInTime(): Promise<void> {
-    const half = new Deadline(this.validators.options.timeoutMs / 2);
-    await Promise.race([this.refreshEpochs(), sleep(Infinity, half.signal)]).finally(() => half.abort());
+  /** The same for a transfer's receipt, which a silent node must not keep until the call that `began` then has timed out. */
+  async refreshEpochsInTime(began: number): Promise<void> {
+    const wait = new Deadline(Math.max(0, began + 0.75 * this.validators.options.timeoutMs - performance.now()));
+    await Promise.race([this.refreshEpochs(), sleep(Infinity, wait.signal)]).finally(() => wait.abort());
   }
 
   /** A node's status, once the epochs that it tells of are known, and proven to have begun if it says so. */
@@ -199,7 +199,7 @@ export class Tip {
   /** Like `refresh`, for a height that is an answer in itself, which retired keys must not give. */
   async height(signal?: AbortSignal): Promise<number> {
     await this.validators.inTime(async (signal) => {
-      await unlessAborted(this.refreshEpochsInTime(), signal);
+      await unlessAborted(this.refreshEpochs(), signal);
       await this.#refresh(signal, false);
     }, signal);
     return this.floor;

@@ -113,6 +113,12 @@ test("a silent node holds up only a client's first receipt", async (context) => 
   assert.deepEqual(await till.submit(receipt.transfer, AbortSignal.timeout(3_900)), receipt);
 });
 
+test("nor does it keep back a receipt that has come late until the call has timed out", async (context) => {
+  const late: Script = (path) => sleep(isSubmit(path) ? 5_000 : 0).then(() => honest(path));
+  const merchant = await client(context, [late, paused], { patienceMs: 60_000, timeoutMs: 9_000 });
+  assert.deepEqual(await merchant.submit(receipt.transfer), receipt);
+});
+
 test("a false balance is passed over for one that is proven", async (context) => {
   const named = (name: string) => vectors.balances.find((it: any) => it.name === name);
   const [good, forged] = [named("an account"), named("another balance")];

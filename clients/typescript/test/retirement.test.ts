@@ -185,6 +185,17 @@ test("leavers that are quick and in the majority do not keep a slower node from 
   }
 });
 
+test("nor do they once the client has asked for its height", async (context) => {
+  const world = WORLDS["between an announcement and its boundary"];
+  const leaver = { forged: world.forged, tells: true };
+  const [client, signal] = await strict(context, world, world.fresh(), [leaver, leaver, { delayMs: 500 }], {
+    onFailure: () => {},
+  });
+  assert.ok((await client.height(signal)) > world.boundary);
+  const forged = await client.receipt(idOf(world.forged), AbortSignal.timeout(5_000)).catch(() => undefined);
+  assert.equal(forged, undefined);
+});
+
 test("a quick majority of forgers hides no retirement from a client that has a slower honest node", async (context) => {
   const forger = { forged: rooted.forged, tells: false };
   for (const [name, read] of Object.entries(readsOf(rooted.forged))) {
@@ -207,6 +218,16 @@ test("nor do they give a client its height, or have it renew their receipt", asy
   const clientOf = async () => (await strict(context, rooted, rooted.fresh(), [forger, forger, { delayMs: 500 }]))[0];
   assert.ok((await (await clientOf()).height()) > rooted.boundary);
   await assert.rejects((await clientOf()).renew(rooted.forged), { check: "NotInHistory" });
+});
+
+test("nor does a short timeout keep a client from hearing the honest node", async (context) => {
+  const forger = { forged: rooted.forged, tells: false };
+  const nodes = [forger, forger, { delayMs: 3_000, delays: "/v1/status" }];
+  const reads = [(it: Client) => it.receipt(idOf(rooted.forged)), (it: Client) => it.renew(rooted.forged)];
+  for (const read of reads) {
+    const [client] = await strict(context, rooted, rooted.fresh(), nodes, { patienceMs: 4_000, timeoutMs: 2_000 });
+    for (let calls = 0; calls < 3; calls++) await assert.rejects(read(client));
+  }
 });
 
 test("payments go on while a change is pending, and their receipts can be renewed after its boundary", async (context) => {

@@ -83,7 +83,9 @@ impl Client {
             let _ = timeout(self.timing.request, said).await;
             self.audit_open(&progress).await;
         };
-        let offer = |validator, least| self.offer(validator, least, &progress);
+        self.begin_survey();
+        let began = Instant::now();
+        let offer = |validator, least| self.offer(validator, least, &progress, began);
         tokio::select! {
             biased;
             _ = self.offer_until_refused(&timing, offer, &heard, |heard| progress.lock().is_refused(heard)) => {}
@@ -111,6 +113,7 @@ impl Client {
         validator: &Endpoint,
         least: Option<Height>,
         progress: &Mutex<Progress>,
+        began: Instant,
     ) -> Result<(), Fault> {
         let (ids, sent): (Vec<TransferId>, Vec<Transfer>) = progress.lock().open.iter().unzip();
         if sent.is_empty() {
@@ -129,7 +132,7 @@ impl Client {
             match event {
                 StreamEvent::Block { mut proof } => {
                     if !std::mem::replace(&mut is_surveyed, true) {
-                        self.refresh_epochs_in_time().await;
+                        self.refresh_epochs_in_time(began).await;
                     }
                     self.complete(validator, std::sync::Arc::make_mut(&mut proof)).await?;
                     receipts.add_block(proof.clone())?;

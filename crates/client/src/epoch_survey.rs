@@ -26,15 +26,27 @@ impl Client {
     /// Gives [`Self::chain`] every epoch that any validator knows, even one that has yet to begin. Once one has answered, the slow
     /// are given [`crate::Timing::objection_wait`]. Other calls fetch what they need by themselves.
     pub async fn sync_epochs(&self) -> Result<(), Error> {
-        self.gather_epochs(&Mutex::default()).await
+        let heard = Mutex::default();
+        self.gather_epochs(&heard, false).await.inspect(|()| _ = self.on_surveyed(&heard.lock()))
+    }
+
+    /// The same for a call that may come often. It waits for the slow only if a survey is due, or a majority is not to be had.
+    pub(crate) async fn update_epochs(&self) -> Result<(), Error> {
+        let heard = Mutex::default();
+        let (answer, ()) = tokio::join!(self.gather_epochs(&heard, true), self.refresh_epochs());
+        self.check_no_rival().and(answer)
     }
 
     /// Asks every node for its epochs, and waits for the slow and the busy as long as [`crate::Timing::objection_wait`], however
     /// many others have answered. Says whether any did.
     pub async fn survey_all(&self) -> bool {
         let heard = Mutex::default();
-        let _ = timeout(self.timing.objection_wait(), self.gather_epochs(&heard)).await;
-        let heard = heard.into_inner();
+        let _ = timeout(self.timing.objection_wait(), self.gather_epochs(&heard, false)).await;
+        self.on_surveyed(&heard.into_inner())
+    }
+
+    /// All have had their time. Says whether any was `heard`.
+    fn on_surveyed(&self, heard: &[Status]) -> bool {
         let boundary = self.chain().latest_epoch().first_height.checked_sub(1);
         let before = heard.iter().filter(|it| it.healthy && it.boundary_height == boundary).count();
         let Some(height) = heard.iter().map(|status| status.height).max() else { return false };
@@ -46,9 +58,12 @@ impl Client {
         true
     }
 
-    async fn gather_epochs(&self, heard: &Mutex<Vec<Status>>) -> Result<(), Error> {
+    async fn gather_epochs(&self, heard: &Mutex<Vec<Status>>, most_will_do: bool) -> Result<(), Error> {
         let question = async |validator| self.epochs_from(validator).await.map(|it| heard.lock().push(it));
-        let wait = |answers: &[&()]| (!answers.is_empty()).then_some(self.timing.objection_wait());
+        let wait = |answers: &[&()]| match heard.lock().iter().filter(|it| it.healthy).count() {
+            healthy if most_will_do && self.roster.is_majority(healthy) => Some(Duration::ZERO),
+            _ => (!answers.is_empty()).then_some(self.timing.objection_wait()),
+        };
         let answers = self.roster.survey(&self.timing, question, wait).await;
         self.check_no_rival().and(answers.map(drop).map_err(Error::Unanswered))
     }
@@ -105,8 +120,9 @@ impl Client {
         }
     }
 
-    /// The same for the receipt of a transfer that this call has sent, which a silent node must not keep back until time is up.
-    pub(crate) async fn refresh_epochs_in_time(&self) {
-        let _ = timeout(self.timing.submit / 2, self.refresh_epochs()).await;
+    /// The same for a transfer's receipt, which a silent node must not keep back until the call that `began` then has timed out.
+    pub(crate) async fn refresh_epochs_in_time(&self, began: Instant) {
+        let left = (self.timing.submit / 4 * 3).saturating_sub(began.elapsed());
+        let _ = timeout(left, self.refresh_epochs()).await;
     }
 }

@@ -82,6 +82,14 @@ impl Client {
         self.likely_height(false).await.map(|_| self.floor.get())
     }
 
+    /// Like [`Self::height`], but without the blocks that have come while slow nodes were heard on their epochs. So a watch that
+    /// begins after it misses nothing that was paid meanwhile.
+    pub async fn height_when_asked(&self) -> Result<Height, Error> {
+        self.shared_height().await?;
+        let asked_at = self.floor.get();
+        Ok(self.height().await?.min(asked_at.max(self.epochs.least_height())))
+    }
+
     /// Raises the floor as [`Self::height`] says, and adds the blocks that have likely come while slow validators were awaited.
     /// One who `needs_current` also gets the pending changes, and an error if no validator is current.
     pub(crate) async fn likely_height(&self, needs_current: bool) -> Result<Height, Error> {

@@ -35,7 +35,7 @@ impl Client {
 
     /// Like [`Self::renew`], for the proofs of blocks, slots or many receipts.
     pub async fn renew_proofs(&self, proofs: &[FinalityProof]) -> Result<Vec<FinalityProof>, RenewError> {
-        self.sync_epochs().await?;
+        self.update_epochs().await?;
         let (mut renewed, mut places) = (Vec::<FinalityProof>::new(), HashMap::new());
         for proof in proofs {
             let block = proof.header.id(&self.chain().id());

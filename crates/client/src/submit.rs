@@ -147,7 +147,7 @@ impl Client {
                 if came < timing.patience && self.begin_survey().is_some() {
                     held_back.get_or_init(|| self.roster.place_of(validator).zip(Some(came)));
                 }
-                self.refresh_epochs_in_time().await
+                self.refresh_epochs_in_time(began).await
             };
             let receipt = self.check_receipt(validator, &id, answer?, survey).await;
             taken.fetch_or(receipt == Err(Fault::Absent), Relaxed);

@@ -83,8 +83,8 @@ pub(super) struct Changes {
 impl Propose {
     pub(crate) async fn run(self, out: Output) -> Result<()> {
         let client = self.connection.client()?;
-        let height = client.height().await?;
         client.sync_epochs().await?;
+        let height = client.height().await?;
         let chain = client.chain();
         let proposal = self.changes.write(chain, height)?;
         let summary = Summary::new(chain, &proposal, &super::preview(chain, &proposal)?);

@@ -113,7 +113,10 @@ impl Watch {
         let from = match saved {
             Some(saved) => saved,
             None => {
-                let next = client.height().await? + 1;
+                let next = 1 + match self.from {
+                    Some(_) => client.height().await?,
+                    None => client.height_when_asked().await?,
+                };
                 let from = self.from.unwrap_or(Position::start_of(next));
                 ensure!(
                     from.height <= next,

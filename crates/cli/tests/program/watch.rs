@@ -140,3 +140,20 @@ async fn a_message_that_is_too_large_for_the_webhook_comes_in_parts() {
         Vec::from_iter(statement.lines().skip(1).map(|row| row.split(',').nth(3).unwrap()))
     );
 }
+
+#[test]
+fn a_watch_misses_no_payment_while_it_waits_for_a_silent_follower() {
+    let (folder, port) = (Folder::new(), free_ports(2));
+    let (_devnet, _) = folder.devnet(1, port);
+    let (shop, follower) = (folder.account("shop"), format!("127.0.0.1:{}", port + 1));
+    folder.write("shops.csv", &shop);
+    eventually("the follower serves", || folder.run(&format!("status --api {follower}")).status.success());
+    let silent = std::net::TcpListener::bind("127.0.0.1:0").unwrap();
+    let nodes = format!("{follower},127.0.0.1:{port},{}", silent.local_addr().unwrap());
+    let mut watch = folder.command(&format!("watch shops.csv --api {nodes}"));
+    let _watch = Process(watch.stdout(std::fs::File::create(folder.path("told")).unwrap()).spawn().unwrap());
+    let _asked = silent.accept().unwrap();
+    std::thread::sleep(std::time::Duration::from_secs(2));
+    folder.ok(&format!("transfer --key alice.key --to {shop} --amount 777 --api 127.0.0.1:{port}"));
+    eventually("it is told", || folder.read("told").contains("777 from"));
+}

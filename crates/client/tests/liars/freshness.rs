@@ -268,3 +268,31 @@ async fn a_node_that_refuses_the_connection_is_not_waited_for() {
     let (waits, timing) = waits_beside(Conduct { dead: true, ..Conduct::default() }, 1).await;
     assert!(waits[0] < timing.patience, "{waits:?}");
 }
+
+#[tokio::test]
+async fn a_silent_node_is_waited_for_once_by_a_client_that_syncs_its_epochs_or_renews() {
+    let timing = Timing::of(&CHAIN.chain);
+    let nodes = [Conduct::default(), Conduct { paused: true, ..Conduct::default() }, Conduct::default()];
+    let later = async |syncs: bool| {
+        let client = client(&nodes).await.with_timing(timing);
+        match syncs {
+            true => client.sync_epochs().await.unwrap(),
+            false => drop(client.renew_proofs(&[]).await.unwrap()),
+        }
+        let began = tokio::time::Instant::now();
+        client.height().await.unwrap();
+        client.renew_proofs(&[]).await.unwrap();
+        began.elapsed()
+    };
+    let waits = within(timing.submit, async { [later(true).await, later(false).await] }).await.unwrap();
+    assert!(waits.iter().all(|it| *it < timing.patience), "{waits:?}");
+}
+
+#[tokio::test]
+async fn nor_does_a_silent_node_keep_back_a_receipt_that_has_come_late() {
+    let [patience, request, submit] = [60, 600, 16].map(Duration::from_secs);
+    let late = Conduct { receipt_delay: submit * 5 / 8, ..Conduct::default() };
+    let client = client(&[late, Conduct { paused: true, ..Conduct::default() }]).await;
+    let outcome = client.with_timing(Timing { patience, request, submit }).submit(&paid(4, 1)).await;
+    assert_eq!(outcome.map(|it| it.transfer), Ok(paid(4, 1)));
+}
