@@ -297,6 +297,7 @@ A page called *attacked* tells of an attempt to break a design, and is listed af
 - [Model-checking the real voting code](model-check.md): every interleaving of a few slots
 - [The simulator](simulator.md): seeds, and the bugs that they found
 - [The seeds of 0.2.0](seeds-of-0.2.0.md): the large run, what it found, and what made seeds cheaper
+- [The seeds of 0.4.0](seeds-of-0.4.0.md): what fresh seeds cost and found, and late resignations
 - [Checks that bite](checks-that-bite.md): false witnesses, slow disks, and judges that had gone soft
 - [What the checks caught](what-the-checks-caught.md): each planted bug by layer, and the real ones
 - [Sieges and slow events](sieges-and-slow-events.md): what the seeds had missed
