@@ -62,7 +62,7 @@ We put the same records to the whole judge, as a hint and no verdict. It named o
 These ran on a debug build of `91ff9723`, and were started by the model that led the work. **They are a partial check.**
 
 Twelve scenarios were judged for safety only. By our mistake most shared three cores. Seven could be judged: `calm`, `changes`, `boundary-partitions`, `archive`, `cut-off`, `backups` and `burst`. In them 42 promises held, and none broke.
-`boundary-kills`, `everyday` and two seeds of `chaos` starved or did not end. In `disks-in-turn` all were paid and the lab fetched and replayed 663 blocks, but no client's file had 1,743 of their transfers, so the judge refused the record. We have not found why. All five must be run again.
+`boundary-kills`, `everyday` and two seeds of `chaos` starved or did not end. In `disks-in-turn` all were paid and the lab fetched and replayed 663 blocks, but `--safety-only` refused the record, for it looked for B19 after that scenario's `only` had dropped it. We first blamed 1,743 transfers that no client's file had, which [are the side client's](#making-the-last-check-ready). All five must be run again.
 
 Of 1,600 fresh seeds under protocol 3, none failed for safety. Seven of the 600 with changes of committee failed otherwise:
 
@@ -81,7 +81,38 @@ A model that wrote none of it read the testers' changes to tests and promises. W
 
 - The simulator's oracle excuses a starved leader's late resignation, which B14 does not. It should require `is_timely`.
 - `a_flood_of_short_lived_…` stopped at seed 13, its expected failure, so eleven seeds never ran. Now all do, and only that one misses.
-- The judge of `books` takes a crash of `verify` for a refusal, and does not judge a height above the tip.
+- The judge of `books` took a crash of `verify` for a refusal, and did not judge a height above the tip. Both are mended.
 - A payment that sets up the guardian's second test was retried on any failure, and so was its freeze. Neither is now.
 
 It found these promises weaker than in 0.3.0: B5, B14, D11, D34, D83, D119, D224, D229, D265, D269 and D292. D84, D158, D376 and D377 are withdrawn.
+
+## Making the last check ready
+
+A model that wrote none of the product added seven scenarios, a succession, and the variants `+p3` and `+200ms`. A whole check now has 115 runs. A model of the scheduler, which gives 18 minutes for the old 17, gives 30.
+
+**The trials were on a release build of `60094963`, with `--safety-only`, on cores with a load of 60 to 570.** All new scenarios ran, and 44 of the 72 older ones, some only as a variant. No promise of safety broke.
+`pester+p3` did not launch, with 120 validators on six of those cores. The rest did not run. Three more runs failed by mistakes in drafts of `upgrade-switch` and `succession`.
+
+We put the same records to the whole judge, as a hint and no verdict:
+
+| promise | runs | finding |
+|---|---|---|
+| B14, D73 | `slow-workers`, 4 of 4 | **Two leaders in a row are skipped,** and the p99 is 12.1 to 12.9 s. Neither happened in 3 runs of 0.3.0 (8.5 to 9.1 s), or in 2 of this build on protocol 2 (9.1 and 9.6 s), which has other leaders. Not traced |
+| B5, B11, B16, D7 | `reboot-all`; B16 also in `power-cuts+200ms`, `snapshots-of-all-booted` and `hung-disks` | As in the last audit |
+| B5 | `floods+p3`, `slow-disks+200ms`, `upgrade-switch`, `slow-workers` | 2.1 to 2.7 s. The last also broke B6 |
+| D46 | four runs | A till in TypeScript took up to 16.6 s |
+
+| what was wrong with the check | now |
+|---|---|
+| The table and the exit status left out every promise from D104 on, so `starved` and `robbed-alike` could break their bounds unseen | It has a row for each that a run decides |
+| A crash of `verify` passed for a refusal, of snapshots, altered receipts and forged files | Only status 1 does, or 5 for an altered receipt |
+| Python reads a chunked answer that breaks as if it had ended, if it goes by lines. So `uneven-trailing` broke D15 where a trailing validator had rightly broken a stream | The two are told apart, and only a break at one that trails passes |
+| The first `uneven-leader` killed no leader, and passed. It waited for certificates from a follower | It asks a validator |
+| The first `uneven-trailing` broke B5 and B6 with 48% trailing or dead, where B5 promises nothing. Its kill of 8 s also left B11 under one second | It leaves those two out, and the kill lasts 5 s |
+
+**"No client's file has N transfers" is the side client.** In `disks-in-turn` the lab counted 1,474. The chain had exactly 1,474 of the side client's amounts, and each was in its log. The lab printed that line in 34 of 36 runs. In one of the others ten violations of time came first, and we did not keep the other.
+
+By reading, D75's "six slots" are six beats, so twelve slots of 200 ms. The promise is marked as narrowed, and the judge's 2.4 s stay.
+
+**A second reading.** Since 0.3.0, `judge_money.py` has only gained rules. `judge_operators.py` has lost only that of D84, which is withdrawn with its scenario. `60094963` restores `sound_report` to the letter and tightens the guardian's test,
+but the two bounds that it gave to this check were among those that the table left out.
