@@ -13,7 +13,7 @@ with a first node that was silent, dripped its bytes, took 2.5 s, or dropped pac
 
 **What held.** A till had its yes within 3.7 s and its no within 5.0 s, also beside a `busy` node. A TypeScript till beside a silent node paid every 3 s, 165 times across renewals and a boundary, and waited only at its start.
 
-**What is left.** While a retirement is announced, one node can answer each survey late and claim that the boundary is near. Every second payment of that till then took 3.4 s, for the whole seven minutes. None failed.
+**What is left (K76).** While a retirement is announced, one node can answer each survey late and claim that the boundary is near. Every second payment of that till then took 3.4 s, for the whole seven minutes. None failed.
 To survey in the background there would end that. It was not done, for after a small change the date of a block gives twice the time, and only this survey learns sooner that the boundary has passed.
 In TypeScript, a lookup with a timeout under 3.6 s fails beside a silent node until the first survey has ended.
 

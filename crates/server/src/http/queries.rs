@@ -17,8 +17,8 @@ use crate::backend::explain;
 
 /// An account's final balance.
 ///
-/// It reflects every receipt that this validator has given. Without `min_height`, a node that has passed no read barrier for six slots
-/// first passes one, or else says `catching_up`.
+/// It reflects every receipt that this validator has given. Without `min_height`, a node that has passed no read barrier for six beats
+/// (usually 2.4 s) first passes one, or else says `catching_up`.
 #[utoipa::path(get, path = "/v1/accounts/{address}", tag = "chain",
     params(("address" = Address, Path), MinHeightQuery),
     responses((status = 200, description = "The balance", body = Account)))]
