@@ -5,6 +5,7 @@
 
 mod common;
 
+use std::cell::Cell;
 use std::sync::LazyLock;
 
 use tidewater_scenario::{Machines, Scenario, Step};
@@ -81,8 +82,13 @@ fn slow_syncs_leave_a_till_half_of_its_ten_seconds() {
 
 /// In each seed, the longest wait for a certificate, and the most honest leaders in a row that were skipped.
 static THIN_RETURNS: LazyLock<(Vec<u64>, Vec<usize>)> = LazyLock::new(|| {
+    let was_late = Cell::new(false);
     let misses = |it: Forecast| {
         let (ms, in_a_row) = (it.slot_certified_max_ms, it.honest_leaders_skipped_in_a_row);
+        // Up to the first seed with a late certificate, nothing else may be wrong.
+        let is_only_late = it.violations.iter().all(|it| it.contains("was certified only after"));
+        assert!(was_late.get() || is_only_late, "{:?}", it.violations);
+        was_late.set(was_late.get() || !it.violations.is_empty());
         assert!(it.unanswered == 0 && ms <= 4000 && in_a_row <= 2, "far worse than is known: {it}");
         (ms, in_a_row)
     };

@@ -68,3 +68,10 @@ fn history_that_was_filled_in_from_the_leavers_outlasts_a_restart() {
 fn one_that_trailed_leads_again_soon_after_the_healing_with_short_slots() {
     assert_passes(4_072_350_048);
 }
+
+/// A known issue.
+#[test]
+#[should_panic(expected = "has not made its share of volume")]
+fn a_member_makes_its_share_of_each_old_volume_after_an_upheaval() {
+    assert_passes(3_008_312_038);
+}
