@@ -221,3 +221,71 @@ These questions were written beforehand. No build with resigning, one ramp or th
 2. Do blocks of 48,000 shorten the tail, by clearing a slow leader's backlog sooner?
 3. Is a fifth that dies back within 20 s, now that catching up has its larger share?
 4. What does the release itself take, on three seeds, and at 200 ms? What do a hundred carry, one to a machine?
+
+Each row of [the reports](../reports/1200-last) is one run, in this order, five validators to a machine of 8 threads. The load is 48,000 a second for 30 s among a million accounts, unless a row says otherwise. A star marks a late generator, and so void times. No answer was wrong, and this release paid every transfer in every run.
+
+### The first start, without AVX-512
+
+We cannot choose the processors, and these had only AVX2. The build is `60094963`.
+
+| run | stolen: median; ninth tenth | p50 / p99 | carried | windows resigned; in all | cores |
+|---|---|---|---|---|---|
+| seed 4101 | 3; 12% | 2,083 / 5,755\* | 46,267 | 15; 33 | 0.82 |
+| on 0.3.0 | 2; 14% | 4,325 / never | 34,066, with 108,384 unanswered | | 0.66 |
+| a fifth dies for 12 s of 42, at 32,000/s | 2; 10% | 882 / 2,671 | all | 14; 50 | 0.59 |
+
+Signatures took 0.38 cores, and the machines were at their limit. A window's first block held about 13,000 where the others held nearly 24,000, so the backlog of the first three seconds never drained.
+Only 67 of the 240 that came back had voted 22 s later. That was [bug 975](bugs/bug-975-live-slices-thrown-away.md), which no run among 150 had shown.
+
+### The second start, on the release
+
+240 other machines with AVX-512 ran `96b891f8`. They were as badly robbed as [the fleet on which 0.3.0 collapsed](../reports/1200-uneven), where the figures were 12 and 37%.
+
+| run | stolen: median; ninth tenth | p50 / p99 | slowest outcome | windows resigned; skipped; in all | trailed | cores |
+|---|---|---|---|---|---|---|
+| **seed 4201** | 15; 38% | **1,330 / 9,053\***, at 44,655/s | 3,080 | 10; 3; 30 | 331 | 0.59 |
+| on 0.3.0 | 12; 33% | 7,634 / never, at 33,934/s with 35,746 unanswered | 2,183 | | | 0.49 |
+| 4201 with blocks of 48,000 | 11; 28% | 762 / 1,178 | 780 | 16; 0; 35 | 96 | 0.55 |
+| a fifth dies for 12 s of 42 | 10; 28% | 1,218 / 4,044 | 1,556 | 23; 8; 58 | 265 | 0.62 |
+| **seed 4202** | 13; 34% | **788 / 1,188** | 733 | 11; 0; 30 | 91 | 0.55 |
+| **seed 4203,** for 40 s among ten million accounts | 11; 34% | **842 / 1,485** | 1,332 | 14; 0; 39 | 278 | 0.65 |
+
+1. **They hold on two seeds of three.** On 4201 the p99 of each second was 1.2 to 2.4 s until two leaders in a row were skipped, and two more lost their windows within ten seconds. It was the machines' first run and their most robbed, and over a quarter of the validators trailed. We did not trace why those four did not resign.
+2. **Open.** The roomy run used blocks of up to 28,365, and had 4201's leaders with none of its trouble. But less was stolen from it, and 4202 did as well with the usual limit. So the default stays.
+3. **No.** 215 of the 240 had voted 22 s after the restart, against 67 before the mend, though at a higher load and on other machines. At least one never did before the run ended.
+4. The three seeds are above. **The other two runs were lost by our mistakes.** The launch at 200 ms took 53 s, and the machines' time ran out under its load. The hundred's keeper was a host whose clock was over 100 ms out, so the lab refused to begin.
+
+In the first run and in the one with a death, a validator that had fallen far behind did not serve final blocks when the lab asked. The checker counts that as a broken promise.
+
+| seed 4202 | the limit | half | nine tenths | the last | the long tail |
+|---|---|---|---|---|---|
+| **A transfer's wait,** typical and at the p99 | **450; 730** | **788** | | **1,188** | |
+| From a typical block's close: it is held | about 108 | 164 | 238 | 2,258 | 2,020 |
+| it is checked and executed | 2 more | 198 | 279 | 2,641 | 2,362 |
+| the vote is synced and sent | | 212 | 289 | 2,641 | 2,352 |
+| it is final | 180; 295 at the p99 | 396 | 436 | 2,641 | 2,205 |
+
+| what a validator did from the close to finality | the first nine tenths | the last tenth |
+|---|---|---|
+| waited for pieces | 177 (45%) | 1,043 |
+| computed: checking and executing, with the wait for a core | 26 (7%) | 81 |
+| synced, waited for the witnesses and signed | 13 (3%) | 18 |
+| waited for votes | 181 (45%) | 123 |
+| **all the while, in cores:** computing; sending and receiving; writing | 0.42; 0.11; 0.02 | 0.62 in all |
+| threads that could have run, and had no core | 0.78 | 2.55 |
+| its machine: busy; stolen | 64; 14% | 85; 38% |
+
+| a transfer's stages | submitting | holding | forwarding | until the close | distribution | checking | syncing | voting | reply |
+|---|---|---|---|---|---|---|---|---|---|
+| the limit | 0 | 0 | 60 | 200 | 108 | 2 | | 87 | 0 |
+| the median | 27 | 0 | 92 | 196 | 176 | 20 | 12 | 188 | 34 |
+| the slowest 1% | 166 | 70 | 159 | 348 | 231 | 37 | 17 | 191 | 71 |
+
+The typical wait is 1.75 times the limit, and the p99 1.6 times. The last were last for their slower machines, and no longer hold up the rest.
+
+**What stands in the way:**
+
+1. **Voting takes twice its limit, and distribution 70 ms more than its own.** A certificate needs 80% of the stake, and so waits for some of the robbed. Over a third of the windows were resigned, so a good part of this fleet is that slow.
+2. **A lost window has only a quarter to spare,** and the first block after a change of leader is small just when there is a backlog. Forwarding to the next leader sooner is the lead. It was not tried.
+3. **A starved leader can still fail without resigning.**
+4. **A validator costs 0.55 cores here, and 0.82 without AVX-512,** against an aim of 0.30. Five to a machine leave little slack.
