@@ -334,6 +334,7 @@ A page called *attacked* tells of an attempt to break a design, and is listed af
 - [Benchmarks of the first design](first-benchmarks.md): sixteen validators, commit by commit
 - [Benchmarks of the second design](earlier-benchmarks.md): two slots to a window, and the first runs on many machines
 - [Benchmarks up to release 0.1.0](benchmarks-of-0.1.0.md): fleets, forecasts, attacks and seeds, commit by commit
+- [Benchmarks before release 0.4.0](benchmarks-before-0.4.0.md): the figures of 0.2.0 and 0.3.0, and those not measured since 0.1.0
 - [Ten validators, against 0.1.0](ten-validators.md): what each change to the processor's work gained, run by run
 
 ### Large committees

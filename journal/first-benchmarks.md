@@ -86,7 +86,7 @@ in the first surge, both took 1.36 cores a validator, and in the others 1.12 to 
 ![p50 and p99 against load](../docs/load.svg)
 
 The points are from f74b615: 16 validators on the Xeon, single runs of 20 s. The first seconds weigh more in those, so at 48,000/s they gave 523 and 787 ms.
-[`tools/plot_load.py`](../tools/plot_load.py) draws it. Where the wait went on an earlier commit, at 48,000/s with seed 2, in ms:
+[`tools/plot_load.py`](../tools/plot_load.py) drew it, as that was in `0d26b7ed`. Where the wait went on an earlier commit, at 48,000/s with seed 2, in ms:
 
 | | forwarding | waiting for the close | distribution | checking | syncing | voting | reply |
 |---|---|---|---|---|---|---|---|

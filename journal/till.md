@@ -58,7 +58,7 @@ The blocks come no sooner, so `slow_syncs_leave_a_till_half_of_its_ten_seconds` 
 
 ## Measured
 
-[BENCHMARKS.md](../BENCHMARKS.md#how-long-does-a-till-wait) has the three runs that count. A no takes 5 to 6 s on a chain that keeps its pace, liars or not. On one that is overloaded it takes as long as
+[BENCHMARKS.md](benchmarks-before-0.4.0.md#how-long-does-a-till-wait) has the three runs that count. A no takes 5 to 6 s on a chain that keeps its pace, liars or not. On one that is overloaded it takes as long as
 12 blocks do, and with a third of the slots skipped that passed ten seconds. No client can mend that while expiry is counted in blocks. Counting it in the blocks' time would not help either, for that moves by at most two slots a block.
 
 - The first try at full blocks had the delays of five continents, a withholding leader and 61,000/s, on a machine with a load of 55. Blocks held 6,400, the generator ran late, and the window had not filled before the load ended. No till paid, and the script passed. It now fails for that.

@@ -1,49 +1,65 @@
 #!/usr/bin/env python3
-"""Draws latency against load, as SVG, from the reports of steady lab runs.
+"""Draws the table of latency against load in BENCHMARKS.md, as SVG: a dot for each run, and a line through the medians.
 
-    plot_load.py REPORT.json... > docs/load.svg
+    plot_load.py > docs/latency.svg
 """
-import json
-import sys
 
-WIDTH, HEIGHT, LEFT, TOP, RIGHT, BOTTOM = 640, 340, 56, 16, 96, 44
-MAX_RATE, MAX_MS = 60_000, 1_200
-LINES = [("p50", 450, "#1f77b4"), ("p99", 730, "#d9600b")]  # with their floors, from floor.py
+import re
+from collections.abc import Iterator
+from pathlib import Path
+from statistics import median
+
+PAGE = Path(__file__).resolve().parents[1] / "BENCHMARKS.md"
+HEADING = "## How does latency grow with load?"
+WIDTH, HEIGHT, LEFT, TOP, RIGHT, BOTTOM = 640, 340, 60, 16, 96, 44
+MAX_RATE, MAX_MS = 120_000, 1_000
+BUILDS = [(2, "0.3.0", "#999999"), (1, "0.4.0", "#1f77b4")]  # with their columns
+FLOORS = [("p50", 450), ("p99", 730)]  # from floor.py
 
 
-def x(rate):
+def x(rate: float) -> float:
     return round(LEFT + rate / MAX_RATE * (WIDTH - LEFT - RIGHT), 1)
 
 
-def y(ms):
-    return round(HEIGHT - BOTTOM - min(ms, MAX_MS) / MAX_MS * (HEIGHT - BOTTOM - TOP), 1)
+def y(ms: float) -> float:
+    return round(HEIGHT - BOTTOM - ms / MAX_MS * (HEIGHT - BOTTOM - TOP), 1)
 
 
-def text(at_x, at_y, words, anchor="middle", colour="#444"):
+def text(at_x: float, at_y: float, words: str, anchor: str = "middle", colour: str = "#444") -> str:
     return f'<text x="{at_x}" y="{at_y}" text-anchor="{anchor}" fill="{colour}">{words}</text>'
 
 
-def rule(ms, colour, dashes="none"):
+def rule(ms: int, colour: str, dashes: str = "none") -> str:
     return f'<path d="M{x(0)} {y(ms)}H{x(MAX_RATE)}" stroke="{colour}" stroke-dasharray="{dashes}"/>'
 
 
-def draw(steps):
-    yield f'<svg xmlns="http://www.w3.org/2000/svg" viewBox="0 0 {WIDTH} {HEIGHT}" font-family="sans-serif" font-size="12">'
+def table() -> list[list[str]]:
+    section = PAGE.read_text(encoding="utf-8").split(HEADING)[1].split("\n## ")[0]
+    return [row.replace(",", "").split("|") for row in re.findall(r"^\| (\d.*)", section, re.MULTILINE)]
+
+
+def draw(rows: list[list[str]]) -> Iterator[str]:
+    size = f'viewBox="0 0 {WIDTH} {HEIGHT}"'
+    yield f'<svg xmlns="http://www.w3.org/2000/svg" {size} font-family="sans-serif" font-size="12">'
     yield '<rect width="100%" height="100%" fill="white"/>'
     for ms in range(0, MAX_MS + 1, 200):
-        yield rule(ms, "#e4e4e4") + text(LEFT - 6, y(ms) + 4, f"{ms} ms", "end")
-    for rate in range(0, MAX_RATE + 1, 10_000):
+        yield rule(ms, "#e4e4e4") + text(LEFT - 6, y(ms) + 4, f"{ms:,} ms", "end")
+    for rate in range(0, MAX_RATE + 1, 24_000):
         yield text(x(rate), y(0) + 16, f"{rate:,}")
     yield text(x(MAX_RATE / 2), HEIGHT - 8, "transfers offered a second")
-    for name, floor_ms, colour in LINES:
-        points = [(x(step["rate"]), y(step[f"{name}_ms"])) for step in steps]
-        yield rule(floor_ms, colour, "4 4") + text(x(MAX_RATE) + 6, y(floor_ms) + 4, f"floor of {name}", "start", colour)
-        yield f'<polyline points="{" ".join(f"{a},{b}" for a, b in points)}" fill="none" stroke="{colour}" stroke-width="2"/>'
-        yield from (f'<circle cx="{a}" cy="{b}" r="3" fill="{colour}"/>' for a, b in points)
-        yield text(points[0][0], points[0][1] - 10, name, colour=colour)
+    for name, ms in FLOORS:
+        yield rule(ms, "#d9600b", "4 4") + text(x(MAX_RATE) + 8, y(ms) + 4, f"floor of {name}", "start", "#d9600b")
+        yield text(x(MAX_RATE) + 8, y(ms + 60) + 4, name, "start")
+    for column, build, colour in BUILDS:
+        yield text(x(MAX_RATE) + 8, y(0) - 54 + 18 * column, f"● {build}", "start", colour)
+        for pattern in (r"(\d+) /", r"/ (\d+)"):
+            steps = [(int(row[0]), [int(ms) for ms in re.findall(pattern, row[column])]) for row in rows]
+            points = " ".join(f"{x(rate)},{y(median(runs))}" for rate, runs in steps)
+            yield f'<polyline points="{points}" fill="none" stroke="{colour}" stroke-width="2"/>'
+            for rate, runs in steps:
+                yield "".join(f'<circle cx="{x(rate)}" cy="{y(ms)}" r="2.5" fill="{colour}"/>' for ms in runs)
     yield "</svg>"
 
 
 if __name__ == "__main__":
-    reports = [json.load(open(path)) for path in sys.argv[1:]] or sys.exit(__doc__)
-    print("\n".join(draw(sorted((report["by_step"][0] for report in reports), key=lambda step: step["rate"]))))
+    print("\n".join(draw(table())))
