@@ -32,6 +32,15 @@ In the half whose leavers stop at once, no block is dropped.
 
 In the last two the oracle asks for more than is promised. We did not loosen it, so they still fail on that commit, and no test pins them.
 
+## On the release
+
+7,430 more ran on `96b891f8` in the same mix, further on in the same ranges, until the promise check needed the cores. 2,400 were upheavals. None failed for safety or lost a block. **These three have not been traced:**
+
+| seed | failure |
+|---|---|
+| 3008311584, 3008312038 | A member has not made its share of volume 1, or 0, when the run ends. Both have a disk whose shares are older than its log. The second is pinned as an expected failure |
+| 3057310276 | An honest leader loses a slot, beside liars who shirk |
+
 ## Late resignations
 
 The oracle excused any resignation of a starved leader, and B14 excuses only a timely one. We first required `is_timely` outright, and 6 of the 160 seeds from 3072000100 failed.
