@@ -311,7 +311,7 @@ A page called *attacked* tells of an attempt to break a design, and is listed af
 - [The fifth audit of 0.2.0](fifth-audit-of-0.2.0.md): 112 held and 10 broke, with one chain that was not verified
 - [The sixth audit of 0.2.0](sixth-audit-of-0.2.0.md): 113 held and 9 broke
 - [The checks of 0.3.0](checks-of-0.3.0.md): the reproductions, the seeds, and three verdicts that needed a second look
-- [The checks of 0.4.0](checks-of-0.4.0.md): what the promise check ran on protocol 3, two faults of its harness, and the second readings
+- [The checks of 0.4.0](checks-of-0.4.0.md): the last promise check and its trials, the faults of its harness, and the second readings
 - [The changed tests of 0.2.0, reviewed](changed-tests-of-0.2.0.md): a halt that the judge excuses, and the promises that the list lacks
 - [Tests that raced the clock](racy-tests.md): what starved cores and pauses showed, a fault of the follower, and what is still timed
 - [The pinned scenarios, on protocol 3](pinned-scenarios.md): seven forecasts that miss there, and twenty real runs

@@ -1,6 +1,6 @@
 # The checks of 0.3.0
 
-[The audit](../docs/audit.md) has the last run. This page has what came before it, and how we read it.
+The audit of 0.3.0 had the last run, and [the latest](../docs/audit.md) has replaced it. This page has what came before it, and how we read it.
 
 ## Earlier runs of the promise check
 

@@ -1,5 +1,7 @@
 # The checks of 0.4.0
 
+[The last check](#the-last-check) is at the end. What follows came before it.
+
 A model that wrote none of the product ran [the promise check](../promises/check/README.md) with the debug programs and `--safety-only`, each run on four cores of a crowded machine.
 **In 31 runs, 50 promises held, none broke, and 73 were not decided.** Those 50 are all that `--safety-only` decides. Promises of time were not judged. Five more runs failed by the harness's faults, which are below.
 
@@ -36,7 +38,7 @@ The first draft of `retired-merchants` never began, for three of a follower's fi
 
 ## Beyond safety
 
-We put the same records to the whole judge, as a hint and no verdict. It named only what [the last audit](../docs/audit.md) has too, and the draft's unfinished payouts:
+We put the same records to the whole judge, as a hint and no verdict. It named only what the audit of 0.3.0 had too, and the draft's unfinished payouts:
 
 | promise | runs | worst case |
 |---|---|---|
@@ -116,3 +118,36 @@ By reading, D75's "six slots" are six beats, so twelve slots of 200 ms. The prom
 
 **A second reading.** Since 0.3.0, `judge_money.py` has only gained rules. `judge_operators.py` has lost only that of D84, which is withdrawn with its scenario. `60094963` restores `sound_report` to the letter and tightens the guardian's test,
 but the two bounds that it gave to this check were among those that the table left out.
+
+## The last check
+
+A model that wrote none of the product ran it once, on release builds of `96b891f8` and 0.3.0, with the judge of `07da4c51`. **Of the 123 promises, 109 held, 12 broke, and 2 were not decided. The 24 further ones that it decides held.** [The audit](../docs/audit.md) lists them. The audit of 0.3.0 had 108 held, 14 broken and 1 not decided.
+
+All 115 runs were made and judged, in 30 minutes, and offered 10.6 million transfers. 97 began on protocol 3, 14 on protocol 1, and the two upgrades on protocol 2. The others are the proxy and the succession.
+`chaos` drew the seeds 25818, 502842 and 566017, and 393963 with slots of 200 ms. It broke nothing.
+
+**The cores were not the idle ones that the check asks for.** The runs had 30 of 32 to themselves, and other work had the last two and shared the disk. But the virtual machine's host took up to 14% of all processor time in the first ten minutes, and mostly 15 to 25% in the next seventeen. In one sample it took over 40% of most busy cores.
+The lab calls a run's times void if its load is over 10 ms late at the p99. That was so in 84 runs, by up to 84 ms, and in every run below but `hundred+p3`, `restore`, `slow-workers` and `unreadable-tail`. We reran nothing, so we cannot say which misses a quiet machine has too.
+
+| promise | runs, with the worst case in seconds | what the records show |
+|---|---|---|
+| B5 | `cut-off` 9.9, and 5.4 at 200 ms; `pauses` 3.0; `far-behind` 2.8 | A validator that returns to a backlog (K17). In each worst case another knew within 0.6 s |
+| B5 | `hundred+p3` 2.9; `reboots` 2.8; `kill-all` 2.3, 2.5 on protocol 3 and 2.5 at 200 ms; `founders-gone` 2.2 | The first slots after a restart of all (K17) |
+| B5 | `liars` 3.9, 2.8 on protocol 3 and 2.6 at 200 ms; `floods+p3` 2.5; `backups+p3` 2.0 | Most are a liar's slots. The two that we traced were followed by at least two more skipped windows (L13) |
+| B5 | `relapse` 4.5, and 3.5 on protocol 3 | When the absent stake returns, and a long stretch becomes final (K17) |
+| B5, D2 | `slow-disks` 2.4 and 2.03; at 200 ms 2.3 and 2.05 | Syncs of 900 ms (K17, L16). D2 held in the last audit |
+| B5 | `archive+p3` 2.5 | Four honest blocks in a row had only fallback certificates. We count it with the next row |
+| B6 | 21 runs: `kill-all` in all three forms, `uneven-leader` in both, `slow-disks+200ms`, `pauses`, `backups`, `reboot-all`, `reboots`, `founders-gone`, `bad-logs`, `cut-off`, `boundary-partitions`, `requests`, `moves`, `books`, `archive+p3`, and the overloads `burst`, `burst-shared` and `slow-workers` (K8) | In the seven that we traced, an honest leader's block was certified 0.6 to 1 s after its parent, and it and the rest of its window missed the one round. Each such window has a fallback certificate, so some validators had timed out. **The last audit had B6 in two runs, so a regression is not ruled out** (K78) |
+| D16 | `cut-off` 1.2; `money-limits` 1.1 | Three requests with `wait_ms=0`, of 27,047 cases in those runs. The limit is 1 s. Not traced (K78) |
+| D46 | `slow-disks+200ms` 13.2; `liars+p3+200ms` 13.1; `boundary-partitions` 11.8; `boundary-disks` 11.2; `cut-off` 11.0; `pauses` 10.9; `floods+p3` 10.7; `floods` and `slot-changes` 10.4; `retired-merchants` and `backups+p3+200ms` 10.2 | Most are an unfunded TypeScript till (K58). The program's refusal also took 13.1 s in `slow-disks+200ms` and 10.7 s in `liars+p3+200ms`, and one paid TypeScript till took 11.0 s in `cut-off` |
+| B8 | `relapse` 5 transfers, and 11 on protocol 3 | Each was sent just as a stretch of 35 or 49 s became final, with a life that counted from before it. It was told `busy`, and expired in the next stretch (K35). B8 held there in the last audit |
+| B8 | `freezes`, 1 transfer | **The harness.** The side client pays from the lab's accounts, and emptied this sender at height 184. `insufficient_funds` and `expired` were true. It needs accounts of its own |
+| B20, D63 | `restore` | `restore --heights 1-72` gave status 1, for its follower did not have block 72, the newest that the side client had seen. The other 71 came, and all six validators gave every dropped block. **Nothing was lost.** The command waits for a validator that trails, but not for a source (K79) |
+| B5, B11, B16, D7 | `reboot-all` 36.5; B16 also in `power-cuts` at both speeds, `snapshots-of-all-booted`, `unreadable-tail` and `hung-disks` | As in the last audit: the wait for operators (L6), and a follower whose disk hangs (K49) |
+| D25 | `retired-merchants` | Six true answers to `/v1/epochs` (K31) |
+
+`slow-workers` held B14 and D73, with at most one leader skipped in a row and a p99 of 12.1 s. It broke them in all four trials above, so K72 stays. B4, B14, B15, D9, D34 and D66, which broke in the last audit, held.
+
+**A second reading of `609cf155`,** which excuses a stream that breaks at a validator that says, within a second, that it trails. The excuse is within D15 and D570, and a stream that ends short still breaks D15.
+It was wider in one way: it dropped the whole case, so surplus answers would have passed. `6be86c22` has closed that, after this check's judge. Four streams broke at a trailing validator, and none had a surplus answer.
+It does not ask whether each unanswered line had been taken. The same commit marks D75 as narrowed, and the judge holds slots of 200 ms only to 2.4 s.
