@@ -87,6 +87,7 @@ A model that wrote none of it read the testers' changes to tests and promises. W
 - A payment that sets up the guardian's second test was retried on any failure, and so was its freeze. Neither is now.
 
 It found these promises weaker than in 0.3.0: B5, B14, D11, D34, D83, D119, D224, D229, D265, D269 and D292. D84, D158, D376 and D377 are withdrawn.
+Two more were narrowed later: D75 at short slots, and D227 by [bug 890](bugs/bug-890-a-quick-majority-of-forgers.md).
 
 ## Making the last check ready
 
