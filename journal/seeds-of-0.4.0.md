@@ -1,7 +1,7 @@
 # The seeds of 0.4.0
 
 30,000 fresh seeds were wanted on the last build, and 20,000 with changes of committee, rotted shares and lost disks.
-**7,000 ran on `60094963`, which is not the last build. None failed for safety or lost a block, and no chain stopped.** Three failed otherwise.
+First 7,000 ran on `60094963`. None failed for safety or lost a block, and no chain stopped. Three failed otherwise. [The release's own](#on-the-release) are below.
 
 ## Counts
 
@@ -34,12 +34,16 @@ In the last two the oracle asks for more than is promised. We did not loosen it,
 
 ## On the release
 
-7,430 more ran on `96b891f8` in the same mix, further on in the same ranges, until the promise check needed the cores. 2,400 were upheavals. None failed for safety or lost a block. **These three have not been traced:**
+35,300 more ran on `96b891f8` in the same mix, further on in the same ranges, and 11,690 were upheavals. No block was lost, and nothing forked. Nine failed, and none is mended:
 
-| seed | failure |
+| seeds | failure |
 |---|---|
-| 3008311584, 3008312038 | A member has not made its share of volume 1, or 0, when the run ends. Both have a disk whose shares are older than its log. The second is pinned as an expected failure |
-| 3057310276 | An honest leader loses a slot, beside liars who shirk |
+| 8630862, 3008311584, 3008312038, 3008316167 | A member has not made its share of volume 0 or 1 when the run ends. Not traced. The third is pinned as an expected failure |
+| 3057310276, 4072351376 | An honest leader loses a slot. Not traced |
+| 3002311286, 3072311407, 4072350526 | "Shares first": a volume is dropped with under 80% holding it, at 59.65 to 59.95 s |
+
+We traced the last two of the third row. Over a fifth of the stake had said nothing to that archivist since the launch, and is excused after 60 s by the archivist's own clock, which may run 1% fast. The oracle counts true time.
+Its other two conditions held: two thirds had their shards, and those would outlast the loss of any 40%. So we take it that the oracle should allow for drift. We did not loosen it.
 
 ## Late resignations
 
