@@ -49,7 +49,14 @@ impl Trailing {
         }
         let previous = self.head.replace((block, cx.now));
         // Certificates come in a heap after a pause or a rush, and then say the same thing.
-        if cx.now < self.judged_at + cx.timing.heap || cx.chain.leader(block.slot) == cx.me {
+        if cx.now < self.judged_at + cx.timing.heap {
+            return;
+        }
+        // A block of our own cannot be late. It shows that we are back, and there may be no other leader's to show that.
+        if cx.chain.leader(block.slot) == cx.me {
+            if cx.is_trailing() {
+                self.judge(cx, self.strikes.saturating_sub(1));
+            }
             return;
         }
         let tip = cx.tip_slot;

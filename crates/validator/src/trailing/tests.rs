@@ -153,3 +153,13 @@ fn every_block_counts_however_short_the_slot() {
         assert_eq!(trails, [&[false; 2][..], &[true; 12], &[false; 6]].concat(), "{slot_time:?}");
     }
 }
+
+#[test]
+fn one_that_makes_every_block_stops_trailing() {
+    let mut bench = swamped(&[1; 20]);
+    others_slots(&bench).take(20).for_each(|slot| _ = miss(&mut bench, slot));
+    assert!(bench.cx.is_trailing());
+    let chain = bench.cx.chain.clone();
+    let mut own_slots = (100..).filter(|&slot| chain.leader(slot) == 0).take(5);
+    assert!(own_slots.any(|slot| keep_up(&mut bench, slot) != Lateness::Trailing));
+}
