@@ -4,6 +4,7 @@
 use std::fs;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
+use std::sync::atomic::{AtomicU32, Ordering::Relaxed};
 
 use tidewater_chain::{Chain, Epoch, EpochNumber, Hash, ValidatorKeys};
 
@@ -22,6 +23,7 @@ pub(crate) struct Keepsakes {
     begun: PathBuf,
     has_noted_vote: bool,
     noted_epoch: EpochNumber,
+    logged_epoch: Option<Arc<AtomicU32>>,
 }
 
 impl Keepsakes {
@@ -38,7 +40,14 @@ impl Keepsakes {
             begun: config.data_dir.join("begun"),
             has_noted_vote: false,
             noted_epoch: 0,
+            logged_epoch: None,
         }
+    }
+
+    /// From now on it notes no later epoch than the one that is put here. A validator that knew of an epoch's beginning, and had
+    /// lost the proof in a kill, could vote in neither that epoch nor the one before.
+    pub(crate) fn follow_log(&mut self) -> Arc<AtomicU32> {
+        self.logged_epoch.insert(Arc::new(self.chain.surely_begun().number.into())).clone()
     }
 
     /// A file which shows that the key has voted.
@@ -70,7 +79,8 @@ impl Keepsakes {
                 );
             }
         }
-        let Epoch { number: begun, hash, .. } = *self.chain.surely_begun();
+        let logged = self.logged_epoch.as_ref().and_then(|it| self.chain.epoch(it.load(Relaxed).into()));
+        let Epoch { number: begun, hash, .. } = *logged.unwrap_or(self.chain.surely_begun());
         if begun > self.noted_epoch {
             self.noted_epoch = begun;
             let proofs = self.chain.epochs().filter_map(|it| it.proof.as_deref()).take(begun as usize);
@@ -85,5 +95,22 @@ fn replace(path: &Path, bytes: &[u8]) {
     let _ = fs::remove_file(&draft);
     if let Err(error) = files::create(&draft, bytes, MODE).and_then(|()| fs::rename(draft, path)) {
         tracing::warn!(%error, path = %path.display(), "cannot note which epochs have begun");
+    }
+}
+
+#[test]
+fn an_epoch_is_not_noted_as_begun_before_the_log_has_synced_that() {
+    use tidewater_chain::testing::{TestChain, validator_keys};
+
+    let (test, folder) = (TestChain::new(&[1]), tempfile::tempdir().unwrap());
+    let config = Config { data_dir: folder.path().into(), ..Config::default() };
+    let mut kept = Keepsakes::new(&test.chain, &validator_keys(0), folder.path(), &config);
+    let logged = kept.follow_log();
+    let hash = test.change(vec![tidewater_chain::Change::Set(tidewater_chain::Parameter::Protocol(2))]).hash;
+    test.chain.on_begun(1);
+    for (synced, noted) in [(0, None), (1, Some(hash))] {
+        logged.store(synced, Relaxed);
+        kept.leave(false);
+        assert_eq!((kept.noted_in_folder(), kept.recall().latest_epoch().number), (noted, synced));
     }
 }

@@ -31,6 +31,8 @@ pub(crate) struct Effects {
     last_wait: Option<Duration>,
     signing: SigningState,
     has_signing_changed: bool,
+    /// The sync that makes the end of the last epoch durable.
+    end_sync: u64,
 }
 
 impl Effects {
@@ -179,6 +181,25 @@ impl Effects {
         self.unsynced_votes.push_back((sync, self.now, vote));
     }
 
+    /// The log has been given the end of an epoch. Until that is synced a kill takes us back there, so the stored signing state
+    /// stays that epoch's. Nothing is signed in the next one meanwhile, for all of that waits for this sync or a later one.
+    pub(crate) fn end_epoch(&mut self) {
+        if let Some(last) = self.take_signing_state() {
+            self.commands.insert(0, last);
+        }
+        self.end_sync = self.sync();
+    }
+
+    /// Whether a restart would know that the present epoch has begun.
+    pub(crate) fn is_end_synced(&self) -> bool {
+        self.is_synced(self.end_sync)
+    }
+
+    fn take_signing_state(&mut self) -> Option<Command> {
+        (self.is_end_synced() && std::mem::take(&mut self.has_signing_changed))
+            .then(|| Command::Remember(self.signing.clone()))
+    }
+
     /// To be changed in the same event as the signing. It is stored before any of that event's other commands.
     pub(crate) fn signing_state(&mut self) -> &mut SigningState {
         self.has_signing_changed = true;
@@ -200,9 +221,7 @@ impl Effects {
             self.requested += 1;
             self.push(Command::Sync(self.requested));
         }
-        if std::mem::take(&mut self.has_signing_changed) {
-            out.push(Command::Remember(self.signing.clone()));
-        }
+        out.extend(self.take_signing_state());
         out.append(&mut self.commands);
     }
 }

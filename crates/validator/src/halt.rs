@@ -18,7 +18,7 @@ pub enum Halt {
     InvalidChange(EpochNumber),
     /// The change to this epoch needs a later protocol than this build has.
     NewProtocol(EpochNumber),
-    /// It has no log, and this peer tells of other epochs than the rest have proven.
+    /// It has no log, and this peer has proven other epochs than the rest have.
     Disputed(ValidatorId),
     /// The succession to this epoch leaves out the block at this height, which is final here.
     LeftOut(EpochNumber, Height),
@@ -48,7 +48,7 @@ impl fmt::Display for Halt {
             ),
             Self::Disputed(peer) => write!(
                 f,
-                "validator {peer} tells of other changes of committee than this one was shown, and retired keys can forge those. \
+                "validator {peer} proves other changes of committee than this one was shown, and retired keys can forge those. \
                  In the config, name present members' APIs under `sources`, and set `trusted_hash` to the present epoch's hash"
             ),
             Self::NewProtocol(epoch) => write!(

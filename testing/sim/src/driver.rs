@@ -161,6 +161,11 @@ impl World<'_> {
                 let misuse = |what| Stop::Violation("log", format!("host {index} writes {what}"));
                 host.disk.append(record).map_err(misuse)?;
             }
+            Command::Remember(state) if host.honest && !host.disk.has_begun_epoch_of(state.first_slot()) => {
+                let what =
+                    format!("host {index} stores the signing state of an epoch that its log has not begun");
+                return Err(Stop::Violation("log", what));
+            }
             Command::Remember(state) => host.disk.remember(state),
             Command::Leap(snapshot) => {
                 let misuse = |what| Stop::Violation("log", format!("host {index} writes {what}"));

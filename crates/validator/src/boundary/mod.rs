@@ -6,6 +6,7 @@ mod intents;
 mod lineage;
 mod message;
 mod peaks;
+mod rivals;
 
 use std::sync::Arc;
 use std::time::Duration;
@@ -25,6 +26,7 @@ pub use self::intents::{IntentStage, IntentStanding, Wishes};
 use self::lineage::Lineage;
 pub use self::message::{Document, EpochMessage};
 use self::peaks::PeaksQuery;
+use self::rivals::Rivals;
 use crate::consensus::collectors::{self, Round};
 use crate::context::Context;
 use crate::view::View;
@@ -73,6 +75,7 @@ pub(crate) struct Boundary {
     /// The hash of the epoch that a succession would end, of which a peer has told and no trusted hash vouches.
     succeeded: Option<Hash>,
     downloads: Downloads,
+    rivals: Rivals,
     intents: Intents,
     peaks: Option<PeaksQuery>,
     to_one: Budget,
@@ -90,6 +93,7 @@ impl Boundary {
             lineage: trusted.map(Lineage::of),
             succeeded: None,
             downloads: Downloads::default(),
+            rivals: Rivals::default(),
             intents: Intents::default(),
             peaks: None,
             to_one: Budget::new(TO_ONE_PER_S),
@@ -157,6 +161,11 @@ impl Boundary {
         self.intents.tick(cx, view, &mut self.downloads, (is_voting, self.proposal.is_some()));
     }
 
+    /// Has the `dissenters` prove the epochs that they have named. To be called on every tick.
+    pub(crate) fn seek_rivals(&mut self, cx: &mut Context, dissenters: &[(ValidatorId, EpochNumber)]) {
+        self.rivals.tick(cx, dissenters);
+    }
+
     /// `peer` has said something of another `epoch` than the `active` one.
     pub(crate) fn on_other_epoch(
         &mut self,
@@ -197,6 +206,12 @@ impl Boundary {
                 _ => {}
             }
             return;
+        }
+        // Even from a banned peer, for its ban may be for a proof that did not follow from a forged epoch of ours.
+        if let &EpochMessage::Part { document, index, parts, ref bytes } = &message
+            && let Some(proof) = self.rivals.on_part(cx, (document, from), (index, parts), bytes)
+        {
+            check(cx, from, Task::Fetched(document, proof));
         }
         match message {
             EpochMessage::Want { document, from: first } => self.serve(cx, view, from, document, first),
@@ -284,6 +299,12 @@ impl Boundary {
                     && !self.lineage.as_ref().is_some_and(|it| it.vouches_for(epoch.number, epoch.hash)) =>
             {
                 self.succeeded = epoch.proof.map(|it| it.change.approved.proposal.previous);
+            }
+            Finding::Epoch(epoch)
+                if self.rivals.is_dissenter(from)
+                    && rivalry(&cx.chain, epoch.number, epoch.hash).is_some() =>
+            {
+                return Some(Output::Halt(Halt::Disputed(from)));
             }
             // Keys that have retired may have leaked since, and must not be able to stop us.
             Finding::Epoch(epoch) if epoch.number > begun(cx, view) => {

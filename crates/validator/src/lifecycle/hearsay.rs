@@ -1,16 +1,19 @@
 //! What peers say of the epochs, for a validator that has no log and no trusted hash.
 //!
 //! Retired keys can prove a history of their own, and it cannot tell which of two is true. So it hears all the peers that it knows
-//! before it follows any, and goes on only if they all tell of the same one.
+//! before it follows any, and whoever tells of another history gets time to prove it. A claim with no proof stops nobody.
 
 use std::sync::Arc;
+use std::time::Duration;
 
-use tidewater_chain::{Committee, EpochNumber, Hash, ValidatorId};
+use tidewater_chain::{Committee, EpochNumber, Hash, ValidatorId, quorum};
 
 use crate::context::Context;
-use crate::peers::Peers;
 use crate::poll::Poll;
-use crate::{EpochMessage, Message};
+use crate::{EpochMessage, Message, Time};
+
+/// How long all dissenters together can hold us up, from the last epoch that we learn of. A peer sends the longest proof in 6 s.
+const TIME_FOR_A_PROOF: Duration = Duration::from_secs(12);
 
 #[derive(Debug)]
 pub(super) struct Hearsay {
@@ -19,12 +22,14 @@ pub(super) struct Hearsay {
     /// That of the start. A forged change may unseat the very peer who knows better, so these are asked in any epoch.
     committee: Arc<Committee>,
     claims: Poll<(EpochNumber, Hash)>,
+    /// Our latest epoch, and when a peer first dissented from that.
+    waiting: Option<(EpochNumber, Time)>,
 }
 
 impl Hearsay {
     pub(super) fn new(cx: &Context, committee: &Arc<Committee>) -> Self {
         let known = cx.chain.latest_epoch().number;
-        Self { known, committee: committee.clone(), claims: Poll::new(cx, committee) }
+        Self { known, committee: committee.clone(), claims: Poll::new(cx, committee), waiting: None }
     }
 
     /// Peers tell of their epochs unasked only if we seem to lack some. Nothing is sent on a chain that has had no change.
@@ -49,20 +54,31 @@ impl Hearsay {
         self.known == 0 || self.committee.ids().all(|id| id == cx.me || self.claims.answer(id).is_some())
     }
 
-    /// Whether we have every epoch that has been named.
-    pub(super) fn is_agreed(&self, cx: &Context) -> bool {
-        self.dissent(cx).next().is_none()
-    }
-
-    /// A peer whose epoch we will never have: ours is another, or it is banned, as for a proof that does not follow from ours.
-    pub(super) fn disputant(&self, cx: &Context, peers: &Peers) -> Option<ValidatorId> {
+    /// To be called on every tick.
+    pub(super) fn tick(&mut self, cx: &Context) {
         let latest = cx.chain.latest_epoch().number;
-        self.dissent(cx).find(|&(peer, epoch)| epoch <= latest || peers.is_banned(peer)).map(|(peer, _)| peer)
+        self.waiting.take_if(|&mut (epoch, _)| epoch < latest);
+        if self.dissent(cx).next().is_some() {
+            self.waiting.get_or_insert((latest, cx.now));
+        }
     }
 
-    fn dissent(&self, cx: &Context) -> impl Iterator<Item = (ValidatorId, EpochNumber)> {
+    /// Whether we have every epoch that has been named, or the few who name others have had their time to prove them.
+    pub(super) fn is_agreed(&self, cx: &Context) -> bool {
+        let latest = cx.chain.latest_epoch();
+        let stake = self.dissent(cx).map(|(peer, _)| latest.committee.stake(peer)).sum();
+        let has_lapsed = self
+            .waiting
+            .is_some_and(|(epoch, since)| epoch == latest.number && cx.now >= since + TIME_FOR_A_PROOF);
+        self.dissent(cx).next().is_none()
+            || (has_lapsed && !latest.committee.reaches(stake, quorum::SOME_HONEST))
+    }
+
+    /// The peers who name an epoch that we lack, each with its number. The genesis has no rival.
+    pub(super) fn dissent(&self, cx: &Context) -> impl Iterator<Item = (ValidatorId, EpochNumber)> {
         self.claims.answers().filter_map(|(peer, &(epoch, hash))| {
-            cx.chain.epoch(epoch.into()).is_none_or(|ours| ours.hash != hash).then_some((peer, epoch))
+            let is_other = cx.chain.epoch(epoch.into()).is_none_or(|ours| ours.hash != hash);
+            (is_other && epoch > 0).then_some((peer, epoch))
         })
     }
 }

@@ -5,8 +5,7 @@ use tidewater_chain::{EpochNumber, Slot, ValidatorId, epoch_of};
 
 use super::{Awaited, Lifecycle, Rejoin};
 use crate::context::Context;
-use crate::peers::Peers;
-use crate::{EpochMessage, Halt, Message, Welcome};
+use crate::{EpochMessage, Message, Welcome};
 
 impl Lifecycle {
     /// The epoch of our trusted hash, while we cannot tell whether it has begun.
@@ -52,12 +51,18 @@ impl Lifecycle {
             Message::Epoch(it) if self.sought.is_some() => matches!(it, EpochMessage::End(_)),
             _ if self.sought.is_some() => true,
             Message::Epoch(EpochMessage::Status { .. }) => unheard.is_some(),
-            _ => unheard.is_some_and(|it| cx.chain.latest_epoch().number > it.known),
+            _ if unheard.is_some() => unheard.is_some_and(|it| cx.chain.latest_epoch().number > it.known),
+            Message::Epoch(it) if !matches!(it, EpochMessage::End(_)) => false,
+            // So could one that we followed while they prove another.
+            _ => {
+                cx.chain.epoch_after(cx.tip_slot).is_some()
+                    && self.hearsay.as_ref().is_some_and(|it| !it.is_agreed(cx))
+            }
         }
     }
 
-    /// To be called on every tick.
-    pub(crate) fn poll_dispute(&self, cx: &Context, peers: &Peers) -> Option<Halt> {
-        self.hearsay.as_ref()?.disputant(cx, peers).map(Halt::Disputed)
+    /// The peers who are to prove the epoch that they have named, each with its number.
+    pub(crate) fn dissenters(&self, cx: &Context) -> Vec<(ValidatorId, EpochNumber)> {
+        self.hearsay.iter().filter(|_| self.hearing.is_none()).flat_map(|it| it.dissent(cx)).collect()
     }
 }

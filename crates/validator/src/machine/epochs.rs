@@ -31,8 +31,6 @@ pub(super) struct Crossing {
     /// What our log had of later epochs at our start.
     log: Recovered,
     early: VecDeque<(ValidatorId, Message)>,
-    /// The sync that makes the end's proof durable.
-    end_sync: u64,
     /// The epochs whose members are our peers.
     seated: Vec<EpochNumber>,
     /// Our keys are in no committee that matters any more.
@@ -52,6 +50,8 @@ pub(super) fn log_of(log: &Recovered, epoch: EpochNumber) -> Recovered {
     log.votes.retain(|it| is_in(it.vote.slot()));
     log.certificates.retain(|it| is_in(it.claim.slot()));
     log.finality.take_if(|it| !it.block().is_some_and(|block| is_in(block.slot)));
+    // That of a later epoch says nothing of this one, so the log must bound what was signed, as after a reboot.
+    log.signing.take_if(|it| epoch_of(it.first_slot()) > epoch.into());
     log
 }
 
@@ -237,6 +237,14 @@ impl Validator {
         }
     }
 
+    /// Holds our votes for as long as a copy of our key may have voted. To be called whenever Votor has come further.
+    pub(super) fn mind_copy(&mut self) {
+        self.lifecycle.look_for_gap(&self.cx, self.epoch.consensus.votor());
+        let is_held = self.lifecycle.suspects_copy();
+        self.epoch.consensus.hold(is_held);
+        self.crossing.previous.iter_mut().for_each(|(previous, _)| previous.hold(is_held));
+    }
+
     /// The voting of the epoch of `slot`, while we have it.
     pub(super) fn consensus_of(&mut self, slot: Slot) -> Option<&mut Consensus> {
         let mut both = std::iter::once(&mut self.epoch.consensus)
@@ -329,8 +337,7 @@ impl Validator {
     /// the log has the end of the one before.
     pub(super) fn announce_next(&mut self) {
         let next = self.blocks.held().final_headers(self.ledger().tip()).next();
-        let Some(header) = next
-            .filter(|it| it.slot < self.first_slot() || self.cx.effects.is_synced(self.crossing.end_sync))
+        let Some(header) = next.filter(|it| it.slot < self.first_slot() || self.cx.effects.is_end_synced())
         else {
             return;
         };
@@ -397,9 +404,8 @@ impl Validator {
 
     /// To be called on every tick.
     pub(super) fn tend_epochs(&mut self) {
-        if let Some(halt) = self.lifecycle.poll_dispute(&self.cx, &self.peers) {
-            return self.halt(halt);
-        }
+        let dissenters = self.lifecycle.dissenters(&self.cx);
+        self.boundary.seek_rivals(&mut self.cx, &dissenters);
         self.note_epochs();
         self.boundary.tick(&mut self.cx, view!(self));
         let is_voting = self.is_voting();
@@ -527,7 +533,7 @@ impl Validator {
         proof
             .iter()
             .for_each(|it| self.cx.effects.write(Record::Epoch(EpochRecord::End(Arc::new((**it).clone())))));
-        self.crossing.end_sync = self.cx.effects.sync();
+        self.cx.effects.end_epoch();
         self.blocks.executor.on_ended(&mut self.cx, block);
         if let Some(proof) = proof {
             if proof.suffix.is_none() {
@@ -536,7 +542,6 @@ impl Validator {
             self.boundary.on_ended(&mut self.cx, view!(self), proof, committee.leader(first_slot));
         }
 
-        // Should a kill take us back to the old epoch, what we now remember must allow nothing there.
         let mut log = log_of(&self.crossing.log, next.number);
         log.led = log.led.max(first_slot - 1);
         for signing in log.signing.iter_mut() {
@@ -556,6 +561,7 @@ impl Validator {
         self.barrier.begin_epoch();
         self.cx.effects.note(Note::Activated(next.number));
         let joined = self.lifecycle.cross(&mut self.cx, (committee, first_slot), &log);
+        self.mind_copy();
         joined.into_iter().for_each(|joined| self.on_joined(joined));
         self.take_up_certificates();
 

@@ -1,5 +1,7 @@
 //! Whole validators in an epoch whose slots do not follow on from their last final block's.
 
+mod restarts;
+
 use std::collections::VecDeque;
 
 use tidewater_chain::testing::TestChain;
@@ -19,6 +21,10 @@ struct Cluster {
     finals: [Vec<Header>; 5],
     /// Changes what validator 0 sends.
     lie: fn(&mut Message),
+    /// Whether a message from one validator to another is lost.
+    is_lost: fn(ValidatorId, ValidatorId, &Message) -> bool,
+    /// How many messages with its own votes or words validator 0 has sent.
+    signed: usize,
 }
 
 impl Cluster {
@@ -29,7 +35,11 @@ impl Cluster {
 
     /// The same, and each change has made these `settings` too.
     fn after(epoch: u64, settings: &[Change]) -> Self {
-        let mut test = TestChain::new(&[1; 5]);
+        Self::among(&[1; 5], epoch, settings)
+    }
+
+    fn among(stakes: &[Stake; 5], epoch: u64, settings: &[Change]) -> Self {
+        let mut test = TestChain::new(stakes);
         let mut genesis = test.chain.genesis().clone();
         genesis.parameters.replay_window = 4;
         test.chain = Arc::new(Chain::reopen(genesis).unwrap());
@@ -65,6 +75,8 @@ impl Cluster {
             now: Time::ZERO,
             finals: Default::default(),
             lie: |_| {},
+            is_lost: |_, _, _| false,
+            signed: 0,
         }
     }
 
@@ -82,11 +94,15 @@ impl Cluster {
                 match command {
                     Command::Send { to, mut messages, .. } => {
                         messages.iter_mut().filter(|_| id == 0).for_each(self.lie);
+                        let is_signed =
+                            |it: &&Message| matches!(it, Message::Votes(_) | Message::Witnessed(..));
+                        self.signed += messages.iter().filter(|_| id == 0).filter(is_signed).count();
                         for &peer in to.as_slice() {
-                            events.extend(messages.iter().map(|it| (peer, arrival(it))));
+                            let kept = messages.iter().filter(|it| !(self.is_lost)(id, peer, it));
+                            events.extend(kept.map(|it| (peer, arrival(it))));
                         }
                     }
-                    Command::Run(job) => events.push_back((id, Event::Done(job.run(&*self.test.chain)))),
+                    Command::Run(job) => events.push_back((id, Event::Done(job.run(&*validator.cx.chain)))),
                     Command::Sync(sync) => events.push_back((id, Event::Synced(sync))),
                     Command::Final { block, proof } => {
                         assert_eq!(proof.whole().verify(&*self.test.chain), Ok(block.id()));
@@ -95,6 +111,13 @@ impl Cluster {
                     _ => {}
                 }
             }
+        }
+    }
+
+    fn run_for(&mut self, ms: u64) {
+        for _ in 0..ms / 10 {
+            self.now += Duration::from_millis(10);
+            (0..5).for_each(|id| self.deliver(id, Event::Tick));
         }
     }
 
@@ -189,10 +212,7 @@ fn a_validator_that_has_long_heard_nobody_takes_no_block_until_its_sources_have_
     cluster.now += cluster.test.chain.long_absence();
     let (silence_ends, height) = (cluster.now, cluster.validators[0].ledger().tip().height);
     let run = |cluster: &mut Cluster| {
-        for _ in 0..500 {
-            cluster.now += Duration::from_millis(10);
-            (0..5).for_each(|id| cluster.deliver(id, Event::Tick));
-        }
+        cluster.run_for(5_000);
         [0, 1].map(|id| cluster.validators[id].ledger().tip().height)
     };
     let [ours, theirs] = run(&mut cluster);

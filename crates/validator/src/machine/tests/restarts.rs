@@ -1,0 +1,106 @@
+//! Whole validators that come back: from a kill, from a pause, or on a new machine.
+
+use tidewater_chain::{Outside, SigningState};
+
+use super::*;
+use crate::EpochMessage;
+
+impl Cluster {
+    /// Starts validator `me` again, at the genesis of `chain`.
+    fn restart(&mut self, me: ValidatorId, chain: Arc<Chain>, recovered: Recovered) {
+        self.validators[usize::from(me)] = Validator::new(Setup {
+            ledger: Ledger::genesis(&chain, self.test.allocations.iter().copied(), 0).unwrap(),
+            verifier: chain.clone(),
+            chain,
+            me,
+            signer: Arc::new(self.test.signer(me)),
+            recovered,
+            seed: [9; 32],
+            tuning: Tuning::default(),
+        });
+    }
+
+    fn replace_machine_of_first(&mut self) {
+        let outside =
+            Outside { compares_histories: true, absence: Duration::from_secs(86_400), ..Outside::default() };
+        self.restart(0, self.test.chain.at_genesis().into(), Recovered { outside, ..Recovered::default() });
+    }
+}
+
+#[test]
+fn a_signing_state_of_the_next_epoch_keeps_nobody_from_ending_this_one() {
+    let mut cluster = Cluster::at_epoch(0);
+    let ahead =
+        SigningState { witness_from: SLOTS_PER_EPOCH + 1, seals: Vec::new(), led: SLOTS_PER_EPOCH - 3 };
+    for id in 0..5 {
+        let log = Recovered {
+            fence: Some(0),
+            is_anchored: true,
+            signing: Some(ahead.clone()),
+            ..Recovered::default()
+        };
+        cluster.restart(id, cluster.test.chain.clone(), log);
+    }
+    cluster.run_until(|status| status.tip.height >= 5);
+}
+
+#[test]
+fn one_that_wakes_from_a_long_pause_signs_nothing_until_sixty_percent_has_answered() {
+    let mut cluster = Cluster::at_epoch(0);
+    cluster.first_blocks();
+    let sleeper = cluster.validators.remove(0);
+    cluster.run_for(15_000);
+    cluster.validators.insert(0, sleeper);
+    cluster.is_lost = |from, to, it| to == 0 && from > 1 && matches!(it, Message::Welcome(_));
+    let head = cluster.validators[1].ledger().tip().slot;
+    while cluster.validators[0].epoch.consensus.votor().highest_certified() < head {
+        cluster.run_for(10);
+    }
+    cluster.signed = 0;
+    cluster.run_for(10_000);
+    assert!(cluster.validators[0].ledger().tip().slot > head, "it has not caught up");
+    assert_eq!((cluster.signed, cluster.validators[0].lifecycle.phase()), (0, Phase::CatchingUp));
+    cluster.is_lost = |_, _, _| false;
+    cluster.run_for(3_000);
+    assert!(cluster.signed > 0 && cluster.validators[0].is_voting());
+}
+
+#[test]
+fn a_member_that_names_false_epochs_keeps_no_replacement_machine_out() {
+    for named in [0, 1, 7] {
+        let mut cluster = Cluster::among(&[20, 20, 20, 20, 1], 0, &[]);
+        cluster.replace_machine_of_first();
+        cluster.is_lost = |from, _, it| from == 4 && matches!(it, Message::Epoch(_));
+        for _ in 0..35 {
+            let claim = EpochMessage::Status { known: named, hash: tidewater_chain::Hash::ZERO, active: 0 };
+            cluster.deliver(0, Event::Message { from: 4, message: Message::Epoch(claim) });
+            cluster.run_for(1_000);
+        }
+        let ours = &cluster.validators[0];
+        assert!(!ours.lifecycle.is_halted() && ours.is_voting(), "epoch {named}");
+    }
+}
+
+/// The small member's history parts from the others' after so many changes, and each has so many in all.
+#[test]
+fn a_replacement_machine_stops_if_one_small_member_proves_another_history() {
+    for (shared, ours, theirs) in [(0, 1, 1), (0, 3, 1), (0, 3, 3), (1, 3, 2), (1, 2, 5)] {
+        let stakes = [20, 20, 20, 20, 1];
+        let (mut cluster, rival) = (Cluster::among(&stakes, ours, &[]), Cluster::among(&stakes, shared, &[]));
+        let other = [Parameter::Protocol(2), Parameter::BlockTransfers(500)].map(Change::Set);
+        (shared..theirs).for_each(|_| _ = rival.test.change(other.to_vec()));
+        cluster.restart(4, rival.test.chain.clone(), Recovered::default());
+        cluster.replace_machine_of_first();
+        // The others are the first to prove theirs, and that member is never shown it.
+        fn is_proof(message: &Message) -> bool {
+            matches!(message, Message::Epoch(EpochMessage::Part { .. } | EpochMessage::End(_)))
+        }
+        cluster.is_lost = |from, to, it| (from == 4 || to == 4) && is_proof(it);
+        cluster.run_for(6_000);
+        let first = &cluster.validators[0];
+        assert_eq!((u64::from(first.cx.chain.latest_epoch().number), first.active_epoch()), (ours, 0));
+        cluster.is_lost = |_, to, it| to == 4 && is_proof(it);
+        cluster.run_for(5_000);
+        assert!(cluster.validators[0].lifecycle.is_halted(), "{shared}, {ours}, {theirs}");
+    }
+}
