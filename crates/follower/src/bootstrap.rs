@@ -36,7 +36,7 @@ pub(crate) fn leap(ledger: &mut Ledger, epochs: &Arc<Epochs>, sources: &[Endpoin
             };
             tracing::info!(height = manifest.header.height, pages = manifest.pages, "fetching a snapshot");
             match download(&client, Assembly::onto(ledger, manifest)).await {
-                Ok(assembly) => match assembly.finish(chain, rand::random()) {
+                Ok(assembly) => match assembly.finish(chain) {
                     Err(OpeningError::UnknownEpoch) => sleep(RETRY_PAUSE).await,
                     restored => return restored.and_then(|it| ledger.leap(it)).context(BROKEN),
                 },

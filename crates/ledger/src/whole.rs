@@ -9,11 +9,10 @@ use fixedbitset::FixedBitSet;
 use tidewater_chain::{AccountNumber, Address, Height, Listing, prefetch};
 
 use crate::OpeningError;
-use crate::hashing::{Keys, hash_address};
+use crate::hashing::{Keys, hash_address, keys};
 use crate::rows::SparseRows;
 
-/// What [`crate::Restored::new`] needs of a [`crate::Snapshot`]. By default it owes nothing to any ledger.
-#[derive(Default)]
+/// What [`crate::Restored::new`] needs of a [`crate::Snapshot`].
 pub struct Whole {
     /// How many numbers have ever been in use.
     pub numbers: AccountNumber,
@@ -21,8 +20,8 @@ pub struct Whole {
     pub flips: BTreeMap<Height, Vec<AccountNumber>>,
     /// The [`crate::Snapshot::freezes`].
     pub frozen: Vec<(Address, Height)>,
-    /// Those of the index of the ledger that is to leap.
-    pub(crate) keys: Option<Keys>,
+    /// Those of the ledger that is to leap. It keeps them, so that its drafts stay good.
+    pub(crate) keys: Keys,
     pub(crate) listed: Listed,
     /// Of the balances.
     pub(crate) sum: u128,
@@ -48,9 +47,14 @@ pub(crate) fn stamp(number: AccountNumber, address_hash: u64) -> u64 {
 }
 
 impl Whole {
+    /// One that owes nothing to any ledger. `seed` is as for [`crate::Ledger::genesis`].
+    pub fn new(seed: u64) -> Self {
+        Self::beside(0, keys(seed))
+    }
+
     pub(crate) fn beside(genesis: usize, keys: Keys) -> Self {
         let listed = Listed { balances: vec![0; genesis], ..Listed::default() };
-        Self { keys: Some(keys), listed, ..Self::default() }
+        Self { numbers: 0, flips: BTreeMap::new(), frozen: Vec::new(), keys, listed, sum: 0, count: 0 }
     }
 
     /// Takes accounts whose numbers are in use, in any order. That takes a bit for each number up to the highest.
@@ -66,10 +70,10 @@ impl Whole {
             if in_use.put(number as usize) {
                 return Err(OpeningError::Duplicate(address));
             }
-            match balances.get_mut(number as usize).zip(self.keys.as_ref()) {
-                Some((place, keys)) => {
+            match balances.get_mut(number as usize) {
+                Some(place) => {
                     (*place, *stamps) =
-                        (balance, stamps.wrapping_add(stamp(number, hash_address(keys, &address))))
+                        (balance, stamps.wrapping_add(stamp(number, hash_address(&self.keys, &address))))
                 }
                 None => rows.set(number, &address, balance),
             }

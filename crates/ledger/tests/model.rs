@@ -211,10 +211,12 @@ impl Run {
         let Open { draft, parent, batch, model } = self.drafts.remove(draft);
         let (slot, header) = (self.blocks.len() as Slot, self.blocks[parent].block.header());
         let block = Block::seal(&TEST.chain.id(), slot, header, 1, Body::from(&batch));
-        if insert {
+        let is_inserted = insert && self.is_held(parent);
+        assert_eq!(self.ledger.contains(draft.parent()), self.is_held(parent));
+        if is_inserted {
             self.ledger.insert(draft, &block);
         }
-        self.blocks.push(Sealed { block, parent, is_inserted: insert && self.is_held(parent), model });
+        self.blocks.push(Sealed { block, parent, is_inserted, model });
     }
 
     fn check(&self) {

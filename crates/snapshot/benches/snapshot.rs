@@ -128,7 +128,7 @@ fn main() {
         let mut assembly = Assembly::onto(&ledger, manifest);
         let mut page = || Vec::deserialize_reader(&mut file).expect("it was written");
         timed("take the pages", || (0..manifest.pages).for_each(|index| assembly.add(index, &page())));
-        let restored = timed("restore", || assembly.finish(&chain, 3)).expect("they are its own pages");
+        let restored = timed("restore", || assembly.finish(&chain)).expect("they are its own pages");
         timed("leap, on the core thread", || ledger.leap(restored)).expect("it is of this chain");
         assert_eq!(timed("hash afresh", || Image::new(ledger.snapshot())).manifest(), manifest);
     } else if has("restore") {

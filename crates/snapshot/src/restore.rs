@@ -48,8 +48,8 @@ impl Assembly {
         Ok(())
     }
 
-    /// Once all pages are here. `seed` is as for [`Ledger::genesis`].
-    pub fn finish(self, chain: &Chain, seed: u64) -> Result<Restored, OpeningError> {
+    /// Once all pages are here.
+    pub fn finish(self, chain: &Chain) -> Result<Restored, OpeningError> {
         let Self { manifest, mut whole, others, flaw } = self;
         let mut spent = BTreeMap::<_, Vec<_>>::new();
         for page in others.into_values() {
@@ -66,7 +66,7 @@ impl Assembly {
         }
         flaw.map_or(Ok(()), Err)?;
         let spent = spent.into_iter().map(|(height, it)| SpentBlock { height, transfers: it.into() });
-        Restored::new(chain, manifest.header, whole, spent, seed)
+        Restored::new(chain, manifest.header, whole, spent)
     }
 }
 
@@ -79,7 +79,7 @@ pub fn restore(
     seed: u64,
 ) -> Result<Ledger, OpeningError> {
     let mut assembly =
-        Assembly { manifest: *manifest, whole: Whole::default(), others: BTreeMap::new(), flaw: None };
+        Assembly { manifest: *manifest, whole: Whole::new(seed), others: BTreeMap::new(), flaw: None };
     // Until the root is checked a number may be any at all, and would take memory for all below it.
     let plausible = chain.genesis().accounts.count.max(u64::from(manifest.pages) * ACCOUNTS_PER_PAGE as u64);
     let (mut leaves, mut set_aside) = (Vec::new(), Vec::new());
@@ -95,5 +95,5 @@ pub fn restore(
         return Err(OpeningError::Mismatch);
     }
     assembly.whole.add(&set_aside)?;
-    assembly.finish(chain, seed)?.into_ledger()
+    assembly.finish(chain)?.into_ledger()
 }

@@ -15,8 +15,8 @@ pub enum Work {
     Certify(Box<Attestations>),
     /// Check a certificate from this peer.
     Check(ValidatorId, Box<SnapshotCertificate>),
-    /// Make a ledger of these pages, with this seed.
-    Restore(Box<Assembly>, u64),
+    /// Make a ledger of these pages.
+    Restore(Box<Assembly>),
 }
 
 /// What came of some [`Work`].
@@ -58,9 +58,9 @@ impl Work {
                 Done::Certified(certificate)
             }
             Self::Check(from, _) => Done::Forged(vec![from]),
-            Self::Restore(assembly, seed) => {
+            Self::Restore(assembly) => {
                 let header = assembly.manifest().header;
-                match assembly.finish(verifier.chain(), seed) {
+                match assembly.finish(verifier.chain()) {
                     Ok(restored) => Done::Restored(Box::new(restored)),
                     Err(OpeningError::UnknownEpoch) => Done::UnknownEpoch,
                     Err(_) => Done::Unsound(Box::new(header)),
@@ -76,7 +76,7 @@ impl std::fmt::Debug for Work {
             Self::Hash(snapshot, ..) => write!(f, "Hash(height {})", snapshot.tip().height),
             Self::Certify(_) => write!(f, "Certify"),
             Self::Check(from, certificate) => write!(f, "Check(height {} from {from})", certificate.height()),
-            Self::Restore(it, _) => write!(f, "Restore(height {})", it.manifest().header.height),
+            Self::Restore(it) => write!(f, "Restore(height {})", it.manifest().header.height),
         }
     }
 }

@@ -475,7 +475,7 @@ fn a_ledger_that_leaps_goes_on_as_the_snapshots_own_however_far_it_had_come_and_
         blocks[before..][..meanwhile].iter().for_each(|it| ledger.finalize(it).unwrap());
         drop(early);
         let view = is_viewed.then(|| Image::new(ledger.snapshot())).map(|it| (pages(&it), it));
-        ledger.leap(assembly.finish(&chain, 3).unwrap()).unwrap();
+        ledger.leap(assembly.finish(&chain).unwrap()).unwrap();
         for _ in 0..8 {
             let totals = |it: &Ledger| {
                 (it.supply(), it.account_count(), it.footprint(), Image::new(it.snapshot()).manifest())
@@ -497,7 +497,50 @@ fn a_ledger_with_other_addresses_for_the_genesiss_numbers_does_not_leap_and_stay
     let other = Chain::reopen(Genesis { accounts, ..chain.genesis().clone() }).unwrap();
     let mut ledger = Ledger::genesis(&other, allocations, 2).unwrap();
     let before = Image::new(ledger.snapshot()).manifest();
-    assert!(ledger.leap(assembled(&image, &ledger).finish(&chain, 3).unwrap()).is_err());
+    assert!(ledger.leap(assembled(&image, &ledger).finish(&chain).unwrap()).is_err());
     assert_eq!(Image::new(ledger.snapshot()).manifest(), before);
-    assert!(assembled(&image, &ledger).finish(&chain, 3).unwrap().into_ledger().is_err());
+    assert!(assembled(&image, &ledger).finish(&chain).unwrap().into_ledger().is_err());
+}
+
+/// A draft of `block` that has its first so many transfers.
+fn draft_of(ledger: &Ledger, block: &Block, transfers: usize) -> tidewater_ledger::Draft {
+    let (mut draft, body) = (ledger.begin(block.header().parent).unwrap(), block.body());
+    ledger.apply_all(&mut draft, &body.ids()[..transfers], &body.transfers()[..transfers], []).unwrap();
+    draft
+}
+
+#[test]
+fn a_leap_cannot_be_told_from_finalizing_the_blocks_between_though_a_draft_is_open() {
+    for seed in 0..100 {
+        let (mut rng, mut world) = (ChaCha8Rng::seed_from_u64(seed), World::new(1));
+        world.rng = ChaCha8Rng::seed_from_u64(!seed);
+        let (tip, target) = (rng.random_range(0..70), rng.random_range(70..80));
+        let mut blocks = Vec::from_iter((0..target).map(|_| world.step(30)));
+        let image = Image::new(world.ledger.snapshot());
+        blocks.extend((0..10).map(|_| world.step(30)));
+        let executed = rng.random_range(target - 1..target + 5).max(tip);
+        let (open, cut) = (&blocks[executed], rng.random_range(0..=blocks[executed].body().ids().len()));
+
+        let outcomes = [false, true].map(|leaps| {
+            let mut ledger = Ledger::genesis(&TEST.chain, TEST.allocations.clone(), 2).unwrap();
+            blocks[..tip].iter().for_each(|it| ledger.finalize(it).unwrap());
+            for block in &blocks[tip..executed] {
+                ledger.insert(draft_of(&ledger, block, block.body().ids().len()), block);
+            }
+            let mut draft = draft_of(&ledger, open, cut);
+            match leaps {
+                true => ledger.leap(assembled(&image, &ledger).finish(&TEST.chain).unwrap()).unwrap(),
+                false => blocks[tip..target].iter().for_each(|it| ledger.finalize(it).unwrap()),
+            }
+            let (kept, body) = (Vec::from_iter(ledger.blocks()), open.body());
+            let rest = ledger.apply_all(&mut draft, &body.ids()[cut..], &body.transfers()[cut..], []);
+            if ledger.contains(draft.parent()) {
+                ledger.insert(draft, open);
+            }
+            blocks[target..].iter().for_each(|it| ledger.finalize(it).unwrap());
+            (kept, rest, Image::new(ledger.snapshot()).manifest())
+        });
+        assert_eq!(outcomes[1].2, Image::new(world.ledger.snapshot()).manifest(), "seed {seed}");
+        assert_eq!(outcomes[0], outcomes[1], "seed {seed}");
+    }
 }

@@ -74,6 +74,7 @@ impl Ledger {
         mut on_rejected: impl FnMut(usize, Rejection) -> ControlFlow<Rejection>,
     ) -> ControlFlow<Rejection> {
         assert_eq!(ids.len(), transfers.len(), "each transfer comes with its id");
+        assert!(self.has_keys(draft.changes.others.hasher()), "the draft is another ledger's");
         if !self.contains(draft.parent()) {
             return (0..ids.len()).try_for_each(|place| on_rejected(place, Rejection::Stale));
         }

@@ -3,7 +3,6 @@
 use tidewater_chain::{Chain, Header};
 
 use crate::accounts::Accounts;
-use crate::hashing::keys;
 use crate::whole::Listed;
 use crate::{Ledger, OpeningError, SpentBlock, Whole};
 
@@ -15,17 +14,16 @@ pub struct Restored {
 }
 
 impl Restored {
-    /// The state after the block `tip`, where the replay window holds the `spent` blocks. `seed` is as for [`Ledger::genesis`].
+    /// The state after the block `tip`, where the replay window holds the `spent` blocks.
     pub fn new(
         chain: &Chain,
         tip: Header,
         mut whole: Whole,
         spent: impl IntoIterator<Item = SpentBlock>,
-        seed: u64,
     ) -> Result<Self, OpeningError> {
-        let (keys, sum, numbers) = (keys(seed), whole.sum, whole.numbers as usize);
+        let (keys, sum, numbers) = (whole.keys.clone(), whole.sum, whole.numbers as usize);
         let (genesis, frozen) = (chain.genesis().accounts.count as usize, std::mem::take(&mut whole.frozen));
-        let (accounts, listed) = Accounts::index(genesis, tip.height, whole, keys.clone())?;
+        let (accounts, listed) = Accounts::index(genesis, tip.height, whole)?;
         let mut ledger = Ledger::at(chain, tip, accounts, keys)?.with_supply(sum)?.with_freezes(frozen);
         spent.into_iter().for_each(|block| ledger.remember(block));
         Ok(Self { ledger, listed, numbers })
@@ -51,14 +49,17 @@ impl Ledger {
     }
 
     /// Becomes the ledger that was `restored` from its own [`Self::whole`]. That takes a few passes over the genesis's accounts.
+    /// Its inserted blocks and open drafts fare as if it had finalized the blocks between.
     ///
     /// An error changes nothing. It means that those accounts differ, so one of the two is not this chain's.
     pub fn leap(&mut self, Restored { ledger, listed, numbers }: Restored) -> Result<(), OpeningError> {
+        assert!(self.has_keys(&ledger.keys), "a ledger leaps only to what was restored from its own whole");
         if !self.accounts.has_addresses_of(&listed) {
             return Err(OpeningError::Mismatch);
         }
-        let earlier = std::mem::replace(self, ledger).accounts;
-        self.accounts.take_rows(listed, numbers, Some(earlier));
+        let earlier = std::mem::replace(self, ledger);
+        self.accounts.take_rows(listed, numbers, Some(earlier.accounts));
+        self.keep_descendants(earlier.states);
         Ok(())
     }
 }

@@ -372,16 +372,19 @@ impl Executor {
     pub(crate) fn finalize(&mut self, block: &Block) -> Result<(), Rejection> {
         self.ledger.finalize(block)?;
         self.history.on_final(block.id().hash);
-        self.held.advance(block.id());
-        self.unlogged.retain(|it, _| it.slot > block.id().slot);
+        self.forget_up_to(block.id());
         Ok(())
+    }
+
+    fn forget_up_to(&mut self, tip: BlockId) {
+        self.held.advance(tip);
+        self.unlogged.retain(|it, _| it.slot > tip.slot);
     }
 
     /// Takes a ledger whose tip is final and above ours, and forgets all up to that.
     pub(crate) fn leap(&mut self, cx: &Context, restored: Restored) -> Result<(), OpeningError> {
         self.ledger.leap(restored)?;
-        self.held.advance(self.ledger.tip().id(&cx.chain.id()));
-        self.held.undo_executions();
+        self.forget_up_to(self.ledger.tip().id(&cx.chain.id()));
         self.history = History::at(self.ledger.tip().height);
         Ok(())
     }

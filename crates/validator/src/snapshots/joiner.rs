@@ -2,7 +2,6 @@
 //!
 //! Whenever that does not go well, the blocks are fetched as if there were no snapshots.
 
-use rand::Rng;
 use tidewater_chain::{Header, Height, Manifest, SnapshotCertificate, ValidatorId, ValidatorSet};
 use tidewater_ledger::Restored;
 use tidewater_snapshot::{Assembly, Download, Fragment, Request, Work};
@@ -92,7 +91,7 @@ impl Joiner {
             && let Stage::Fetching(fetch, _) = std::mem::take(&mut self.stage)
         {
             self.stage = Stage::Restoring(Box::new(*fetch.header()));
-            cx.effects.run(Job::Snapshot(Work::Restore(Box::new(fetch.assembly), cx.rng.random())));
+            cx.effects.run(Job::Snapshot(Work::Restore(Box::new(fetch.assembly))));
         }
         Ok(())
     }

@@ -5,6 +5,7 @@
 
 mod joiner;
 mod loan;
+mod roots;
 mod round;
 #[cfg(test)]
 mod tests;
@@ -17,6 +18,7 @@ use tidewater_snapshot::{Attestation, Certified, Done, Fragment, Image, Message,
 
 use self::joiner::Joiner;
 use self::loan::Loan;
+use self::roots::Roots;
 use self::round::Round;
 use crate::context::Context;
 use crate::policy::snapshots::STALLS_FOR_A_SNAPSHOT;
@@ -53,8 +55,11 @@ pub(crate) struct Snapshots {
     /// Our last two that were certified, the newer first. Those who began to fetch the older have time to finish.
     shelf: Vec<Certified>,
     loan: Loan,
-    /// What the next is made from while the shelf is empty.
+    /// What the next is made from, if that is not the first on the shelf.
     base: Option<Arc<Image>>,
+    roots: Roots,
+    /// Our last one got no certificate, which may be because it is wrong.
+    wants_certificate: bool,
     /// One that an earlier life has saved, while the shelf is empty. It may be old, so it is only for peers.
     loaded: Option<Box<Certified>>,
     is_loading: bool,
@@ -140,9 +145,9 @@ impl Snapshots {
             Own::Attesting(image, _) => Some(image),
         };
         let kept = usize::from(self.shelf.first().is_some_and(is_kept));
-        let mut retired = self.loan.review(cx, height, self.shelf.drain(kept..).map(|it| it.image).collect());
-        retired.extend(uncertified);
-        let earlier = self.shelf.first().map(|it| it.image.clone()).or(self.base.take());
+        let retired = self.loan.review(cx, height, self.shelf.drain(kept..).map(|it| it.image).collect());
+        self.wants_certificate = uncertified.is_some();
+        let earlier = uncertified.or(self.base.take()).or_else(|| Some(self.shelf.first()?.image.clone()));
         cx.effects.run(Job::Snapshot(Work::Hash(Box::new(ledger.snapshot()), earlier, retired)));
     }
 
@@ -196,11 +201,13 @@ impl Snapshots {
                     signature: cx.signer.attest(image.manifest().header.slot, &digest),
                 };
                 self.tally.add(cx.me, ours);
+                self.roots.on_hashed(image.manifest());
                 let committee = cx.chain.committee(image.manifest().header.slot).clone();
                 self.own = Own::Attesting(image, Round::new(cx, &committee, ours));
             }
             Done::Certified(certificate) => {
                 self.is_checking = false;
+                self.roots.on_certified(certificate.manifest);
                 self.best = Some(*certificate);
             }
             Done::Forged(forgers) => {
@@ -217,7 +224,8 @@ impl Snapshots {
             }
             Done::Unsound(header) => return Some(Output::Diverged(*header)),
         }
-        self.shelve(cx)
+        self.shelve(cx);
+        self.roots.divergence().map(Output::Diverged)
     }
 
     /// Gives up any snapshot above our `tip` whose signers have retired. A leap goes by the height, whatever slot they have given it.
@@ -225,6 +233,7 @@ impl Snapshots {
         let is_untied = |header: &Header| header.height > tip && cx.is_retired(header.slot);
         self.best.take_if(|it| is_untied(&it.manifest.header));
         self.joiner.abandon_if(is_untied);
+        self.roots.forget_certified(is_untied);
     }
 
     pub(crate) fn take_lack_of_epoch(&mut self) -> bool {
@@ -237,26 +246,31 @@ impl Snapshots {
     }
 
     /// Settles our latest snapshot, if the best certificate has come as far.
-    fn shelve(&mut self, cx: &mut Context) -> Option<Output> {
-        let Own::Attesting(image, _) = &self.own else { return None };
-        let (image, certificate) =
-            (image.clone(), self.best.clone().filter(|it| it.height() >= image.height())?);
+    fn shelve(&mut self, cx: &mut Context) {
+        let Own::Attesting(image, _) = &self.own else { return };
+        let Some(certificate) = self.best.clone().filter(|it| it.height() >= image.height()) else { return };
+        let image = image.clone();
         self.own = Own::None;
         if certificate.manifest == image.manifest() {
             cx.effects.count(Counter::SnapshotsCertified, 1);
             self.shelf.insert(0, Certified { image, certificate });
             self.loaded = None;
             cx.effects.push(Command::SaveSnapshot(Box::new(self.shelf[0].clone())));
-        } else if certificate.height() == image.height() {
-            return Some(Output::Diverged(certificate.manifest.header));
+        } else {
+            self.base = Some(image);
         }
-        None
     }
 
     /// To be called on every tick. If our chain `is_cut_short`, the log has later blocks, which a leap would give up.
     pub(crate) fn tick(&mut self, cx: &mut Context, view: View, is_cut_short: bool) {
         if let Own::Attesting(_, round) = &mut self.own {
             round.go_on(cx, view.peers);
+        }
+        if std::mem::take(&mut self.wants_certificate) {
+            let question = Message::WantCertificate(self.best_height() + 1);
+            for peer in view.peers.draw_likely(cx, 2) {
+                cx.effects.send(peer, crate::Message::Snapshot(question.clone()));
+            }
         }
         if !self.is_checking
             && let Some(work) = self.next_check(cx)

@@ -54,10 +54,14 @@ impl Scene {
     }
 
     /// As if its signatures had been checked.
-    fn certify(&mut self, manifest: Manifest) {
+    fn certificate(&self, manifest: Manifest) -> Done {
         let signature = self.bench.cx.signer.attest(0, &manifest.root);
         let attested = Aggregate { signers: self.bench.committee.signers([0]), signature };
-        let done = Done::Certified(Box::new(SnapshotCertificate { manifest, attested }));
+        Done::Certified(Box::new(SnapshotCertificate { manifest, attested }))
+    }
+
+    fn certify(&mut self, manifest: Manifest) {
+        let done = self.certificate(manifest);
         assert!(self.snapshots.on_done(&mut self.bench.cx, done).is_none());
         self.bench.commands();
     }
@@ -113,4 +117,46 @@ fn the_last_snapshot_is_served_beside_the_next_whatever_it_costs() {
     let next = scene.next_snapshot().unwrap();
     scene.certify(next);
     assert!(scene.first.upgrade().is_some() && scene.snapshots.shelf().len() == 2);
+}
+
+#[test]
+fn a_snapshot_that_was_overtaken_is_what_the_next_is_made_from() {
+    let mut scene = Scene::new(MAX_UPKEEP_BYTES);
+    scene.snapshots = Snapshots::default();
+    let slow = scene.go_on().unwrap();
+    assert!(scene.go_on().is_none());
+    scene.certify_ahead(0);
+    let height = scene.hash(slow).header.height;
+    assert!(matches!(scene.go_on(), Some(Work::Hash(_, Some(earlier), _)) if earlier.height() == height));
+}
+
+#[test]
+fn a_wrong_ledger_is_found_out_by_a_certificate_that_comes_after_its_next_snapshot() {
+    let mut scene = Scene::new(MAX_UPKEEP_BYTES);
+    let ours = scene.next_snapshot().unwrap();
+    scene.next_snapshot().unwrap();
+    let done = scene.certificate(Manifest { root: tidewater_chain::Hash::ZERO, ..ours });
+    assert!(matches!(scene.snapshots.on_done(&mut scene.bench.cx, done), Some(Output::Diverged(_))));
+}
+
+#[test]
+fn a_wrong_ledger_is_found_out_though_its_hashing_is_overtaken() {
+    let mut scene = Scene::new(MAX_UPKEEP_BYTES);
+    let slow = scene.go_on().unwrap();
+    scene.certify_ahead(0);
+    scene.certify_ahead(1);
+    let done = slow.run(&*scene.bench.test.chain);
+    assert!(matches!(scene.snapshots.on_done(&mut scene.bench.cx, done), Some(Output::Diverged(_))));
+}
+
+#[test]
+fn one_whose_snapshot_stayed_uncertified_asks_a_peer_for_its_latest_certificate() {
+    let mut scene = Scene::new(MAX_UPKEEP_BYTES);
+    let asks = |scene: &mut Scene| {
+        scene.next_snapshot().unwrap();
+        let Scene { bench, snapshots, .. } = scene;
+        snapshots.tick(&mut bench.cx, crate::testing::view!(bench), false);
+        bench.sent().iter().any(|it| matches!(it, crate::Message::Snapshot(Message::WantCertificate(_))))
+    };
+    assert_eq!([asks(&mut scene), asks(&mut scene)], [false, true]);
 }
