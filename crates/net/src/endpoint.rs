@@ -161,8 +161,8 @@ impl Endpoint {
     }
 
     /// Whether several datagrams that are about to leave for `to` may be offloaded as one run.
-    pub(crate) fn takes_run(&self, to: u16) -> bool {
-        self.link(to).is_ok_and(|mut link| link.mtu.takes_run())
+    pub(crate) fn takes_run(&self, to: u16, datagrams: usize, bytes: usize) -> bool {
+        self.link(to).is_ok_and(|mut link| link.mtu.takes_run(datagrams, bytes))
     }
 
     /// As [`Self::seal`], but appends two datagrams of equal length.

@@ -4,16 +4,19 @@
 //! peer may be down. A length is too long only once shorter gauges have been answered several times, and it has not.
 //! Nothing rests on ICMP or on IP fragments, which many networks drop and any stranger can forge.
 //!
-//! Some platforms take a run of datagrams for segmentation offload, and lose it. So while we send runs, two gauges travel as one.
+//! Some platforms take a run of datagrams for segmentation offload, and lose it. So while we send runs, gauges travel as one
+//! that is as long as the longest of them.
 
 use std::{mem, time::Duration};
 
-use crate::{MAX_MESSAGE_BYTES, halves::MAX_HALF_BYTES, timers::among};
+use crate::{MAX_MESSAGE_BYTES, halves::MAX_HALF_BYTES, packet::OVERHEAD_BYTES, timers::among};
 
 /// The lengths of the gauges. The empty one shows that the peer answers at all.
 const GAUGES: [usize; 3] = [0, MAX_HALF_BYTES, MAX_MESSAGE_BYTES];
-/// The length of the two gauges that travel as a run. Each fits wherever a half does, and together they exceed 1,500.
+/// The length of the gauges that travel as a run. Each fits wherever a half does, and two exceed 1,500.
 pub(crate) const RUN_GAUGE: usize = MAX_HALF_BYTES - 1;
+/// The most datagrams that Linux takes in one run.
+const MOST_RUN_GAUGES: usize = 64;
 /// So many answers to the empty gauge, with none to a longer one between, show that one to be too long.
 const MISSES: u8 = 5;
 const TRIES_PER_ROUND: u8 = 2 * MISSES;
@@ -30,8 +33,10 @@ pub(crate) struct PathMtu {
     half_misses: u8,
     /// Whether a long message has been sent since the last gauge.
     is_used: bool,
-    /// Whether there has been a run to send since the last round began.
-    has_runs: bool,
+    /// So many gauges match the longest run that there has been to send since the last round began.
+    longest_run: usize,
+    /// How many the last run of gauges had.
+    gauged_run: usize,
     /// Whether a run of gauges is unanswered, and whether a lone one that followed it has been answered.
     awaits_run: bool,
     loses_runs: bool,
@@ -47,9 +52,10 @@ impl PathMtu {
         !self.fits()
     }
 
-    /// Whether several datagrams that are about to leave may be offloaded as one run.
-    pub(crate) fn takes_run(&mut self) -> bool {
-        (self.has_runs, self.is_used) = (true, true);
+    /// Whether several `datagrams` that are about to leave, of so many `bytes` in all, may be offloaded as one run.
+    pub(crate) fn takes_run(&mut self, datagrams: usize, bytes: usize) -> bool {
+        let gauges = datagrams.max(bytes.div_ceil(RUN_GAUGE + OVERHEAD_BYTES)).min(MOST_RUN_GAUGES);
+        (self.longest_run, self.is_used) = (self.longest_run.max(gauges), true);
         !self.loses_runs
     }
 
@@ -75,11 +81,14 @@ impl PathMtu {
         }
         let gauges: &[usize] =
             if self.tries == 0 && !self.is_small() { &[MAX_MESSAGE_BYTES] } else { &GAUGES };
-        let run: &[usize] =
-            if self.tries == 0 && mem::take(&mut self.has_runs) { &[RUN_GAUGE; 2] } else { &[] };
-        self.awaits_run |= !run.is_empty();
+        let run = if self.tries == 0 { mem::take(&mut self.longest_run) } else { 0 };
+        if run > 0 {
+            // Or a round with only short runs would bring back the offload, and lose the next long ones.
+            self.gauged_run = if self.loses_runs { self.gauged_run.max(run) } else { run };
+            self.awaits_run = true;
+        }
         (self.tries, self.tried_at, self.is_used) = ((self.tries + 1) % TRIES_PER_ROUND, Some(now), false);
-        [run, gauges].concat()
+        [&vec![RUN_GAUGE; if run > 0 { self.gauged_run } else { 0 }], gauges].concat()
     }
 
     /// The peer has got a gauge of this length.
