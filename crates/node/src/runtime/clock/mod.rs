@@ -21,8 +21,6 @@ const NEAR_MS: i128 = 10_000;
 const WAVER_MS: i128 = 500;
 /// A jump that lasts this long is believed even against the chain.
 const DOUBT: Duration = Duration::from_secs(120);
-/// For so long after a boot, a jump ahead most likely makes up for the time that the machine was off.
-const JUST_BOOTED: Duration = Duration::from_secs(600);
 
 /// The wall clock less the uptime. Only a jump changes it: both run on in a suspend, and are slewed alike.
 type Setting = i128;
@@ -67,8 +65,6 @@ pub(crate) struct Clock {
     doubted: Option<(Setting, Duration)>,
     /// The last setting that the chain has agreed with. Until there is one, a jump most likely sets it right, as after a boot.
     agreed: Option<Setting>,
-    /// Until this uptime the chain may only be following a jump that was believed because of a boot, so its agreement says nothing.
-    unproven_until: Duration,
     /// The chain's time at the last reading.
     chain_ms: Option<UnixMs>,
     /// Only where the chain's time cannot leap back.
@@ -85,7 +81,6 @@ impl Clock {
             believed: None,
             doubted: None,
             agreed: None,
-            unproven_until: Duration::ZERO,
             chain_ms: None,
             ceiling,
             was_synchronized: false,
@@ -133,21 +128,14 @@ impl Clock {
             (None, Some(agreed)) => {
                 // A stalled chain fits any jump back as long as the stall. So it can only undo a setting that it never agreed with.
                 let is_borne_out = fits_chain && (!is_back || believed > agreed + NEAR_MS);
-                // Only a clock that no service has set may still show the time of its shutdown.
-                let makes_up_for_outage =
-                    setting > believed && uptime < JUST_BOOTED && !self.was_synchronized;
                 let is_return = (believed.min(agreed - WAVER_MS)..=agreed + WAVER_MS).contains(&setting);
-                let needs_no_excuse = is_borne_out || is_return || lasted >= DOUBT;
-                if makes_up_for_outage && !needs_no_excuse && setting > believed + WAVER_MS {
-                    self.unproven_until = uptime + DOUBT;
-                }
-                needs_no_excuse || makes_up_for_outage
+                is_borne_out || is_return || lasted >= DOUBT
             }
         };
         if is_believed {
             let chain_agrees = ahead_ms.abs() <= NEAR_MS;
             believed = setting;
-            if chain_agrees && has_moved && uptime >= self.unproven_until {
+            if chain_agrees && has_moved {
                 self.agreed = Some(setting);
             }
             if let Some(ceiling) = &mut self.ceiling {
