@@ -15,8 +15,9 @@ use super::{Shared, to_json};
 use crate::backend::explain;
 use crate::service::Service;
 
-/// How long one table of members is given to all who ask.
-const MEMBERS_LIFETIME: Duration = Duration::from_millis(500);
+/// One table of members is given to all who ask, for so long for each member. Its ages are that much out of date, and only a large
+/// one is dear to write.
+const LIFETIME_PER_MEMBER: Duration = Duration::from_micros(400);
 
 /// The latest answers, which for a large committee take milliseconds to write.
 #[derive(Default)]
@@ -51,7 +52,8 @@ pub(super) async fn validators(State(api): Shared, Query(query): Query<MinHeight
 pub(super) async fn members(State(api): Shared) -> Reply<Response> {
     let epoch = present(&api.node)?;
     let write = || ((epoch.number, Instant::now()), to_json(&tabulate(&api.node, epoch)));
-    let holds = |&(number, at): &(_, Instant)| number == epoch.number && at.elapsed() < MEMBERS_LIFETIME;
+    let lifetime = LIFETIME_PER_MEMBER * epoch.committee.count() as u32;
+    let holds = |&(number, at): &(_, Instant)| number == epoch.number && at.elapsed() < lifetime;
     Ok(api.document(&recall(&api.committee.members, holds, write)).await)
 }
 
