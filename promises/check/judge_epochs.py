@@ -41,13 +41,25 @@ def all_agree(j: Judge) -> None:
             j.answer("D91", node, at, body["epoch"] == r.epoch_at_height(body["height"]), f"epoch {body['epoch']} at height {body['height']}")
 
 
+def blocks_before(j: Judge, proof: dict[str, Any]) -> int | None:
+    """How many blocks come before the one that announces a change. None if that was made after the record's end."""
+    ((kind, block),) = proof["block"].items()
+    header = block["header"]
+    if kind == "reconfiguration":
+        return int(header["height"]) - 1 if header["height"] <= j.tip + 1 else None
+    return next((it["height"] - 1 for it, _ in j.r.blocks if it["register"] == header["register"]), None)
+
+
 def history(j: Judge) -> None:
     answers = [q for q in j.requests if q["status"] == 200 and isinstance(q["body"], dict)]
-    changes = (proof["change"] for q in answers if q["path"].startswith("/v1/epochs") for proof in q["body"]["proofs"])
-    roots = {change["epoch"]: change["history"] for change in changes if change.get("history")}
-    for epoch, it in roots.items():
-        hashes = [bytes.fromhex(block) for block in j.hashes[1 : it["blocks"] + 1]]
-        j.case("D91 D455", len(hashes) < it["blocks"] or root(hashes).hex() == it["root"], f"the change to epoch {epoch} has the root of another history")
+    proofs = {proof["change"]["epoch"]: proof for q in answers if q["path"].startswith("/v1/epochs") for proof in q["body"]["proofs"]}
+    roots = {epoch: proof["change"]["history"] for epoch, proof in proofs.items() if proof["change"].get("history")}
+    for epoch, proof in proofs.items():
+        is_due = j.r.epochs[epoch - 1].settings.get("protocol", j.g.protocol) >= 3
+        j.case("D91 D455", (epoch in roots) == is_due, f"the change to epoch {epoch} has {'no' if is_due else 'a'} root of history")
+        if epoch in roots and (blocks := blocks_before(j, proof)) is not None:
+            true = {"blocks": blocks, "root": root([bytes.fromhex(block) for block in j.hashes[1 : blocks + 1]]).hex()}
+            j.case("D91 D455", roots[epoch] == true, f"the change to epoch {epoch} has {roots[epoch]} for the history {true}")
     for q in answers:
         proof = q["body"].get("proof") or q["body"].get("receipt", {}).get("block")
         if proof and "history" in proof.get("finality", {}):

@@ -55,6 +55,12 @@ def needed_restarts(j: Judge) -> None:
 def trailing(j: Judge) -> None:
     for q in (q for polls in j.statuses.values() for q in polls if q["body"].get("trailing")):
         j.case("D570", not q["body"]["healthy"], f"validator {q['validator']} trails at {j.r.clock(q['at_us'])}, and says that it is healthy")
+    for q in (q for q in j.requests if q.get("purpose") == "once" and q["status"]):
+        polls = j.statuses.get(q["validator"], [])
+        before = [it for it in polls if q["sent_us"] - S // 2 < it["sent_us"] and it["at_us"] <= q["sent_us"]][-1:]
+        after = [it for it in polls if q["at_us"] <= it["sent_us"] and it["at_us"] < q["sent_us"] + S // 2][:1]
+        if before and after and all(it["body"].get("trailing") for it in before + after):
+            j.case("D570", q["status"] == 503, f"validator {q['validator']} trails at {j.r.clock(q['at_us'])}, and gave {q['status']} to a new transfer")
 
 
 def alarms(j: Judge) -> None:

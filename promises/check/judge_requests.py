@@ -5,6 +5,13 @@ from collections import Counter
 
 from formats import fields, key_of
 from judge import Judge
+from record import Record, S
+
+
+def is_faultless(r: Record, since: int, until: int) -> bool:
+    """Whether every node ran and the network was whole, from ten seconds before."""
+    troubles = r.disturbed + [span for spans in r.stopped.values() for span in spans]
+    return not any(begins <= until and since - 10 * S <= ends for begins, ends in troubles)
 
 
 def decide(j: Judge) -> None:
@@ -22,6 +29,9 @@ def decide(j: Judge) -> None:
         for it in line["scans"]:
             allowed = [0 if times else 1, 3] + [-signal.SIGKILL] * (it["client"] == "killed")
             j.case("D770 B15", it["status"] in allowed, f"{text}, and a scan by {it['client']} gave {it['status']}: {it['text']!r}")
+            # Only a fault excuses a scan with no outcome.
+            if it["status"] == 3 and is_faultless(r, *it["during_us"]):
+                j.case("D770", False, f"{text}, and a scan by {it['client']} had no outcome though nothing had failed: {it['text']!r}")
             if it["status"] == 0:
                 j.case("D772 B15", it["verified"] == [0, 1], f"{text}; `verify` gave {it['verified']} for it, and for an earlier one")
     j.case("D773", any(line["statuses"] == [0, 0] for line in r.lines["tagged"]), "no tag was paid twice")

@@ -36,8 +36,9 @@ class Requests(Side):
         def scan(client: str, kill_after_s: float | None = None) -> dict[str, object]:
             receipt = key.with_name(f"{os.urandom(16).hex()}.json")
             order = ["--key", key, "--request", uri, "--receipt", receipt, "--api", self.some_apis()]
+            began_us = now()
             status, text = self.run(*(self.typescript() if client == "TypeScript" else [self.program, "transfer"]), *order, kill_after_s=kill_after_s)
-            line: dict[str, object] = {"client": client, "status": status, "text": text[-200:]}
+            line: dict[str, object] = {"client": client, "status": status, "text": text[-200:], "during_us": [began_us, now()]}
             if status == 0:
                 earlier = uri.replace(f"expires={expires}", f"expires={expires - 1}")
                 line["verified"] = [self.run(self.program, "verify", receipt, "--request", it)[0] for it in (uri, earlier)]

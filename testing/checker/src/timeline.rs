@@ -58,7 +58,7 @@ pub(crate) struct Period {
     pub live: bool,
     /// Under 20% lies, the network is healed, and at most 20% has crashed.
     pub calm: bool,
-    /// More trail than a certificate can do without.
+    /// Those who trail and those who have crashed are over a fifth together.
     too_many_trail: bool,
 }
 
@@ -151,7 +151,7 @@ impl Period {
         let sound = !self.disturbed && !committee.reaches(committee.stake_of(|id| !record.is_honest(id)), 20);
         let live = sound && committee.exceeds(honest(Member::is_able), 60);
         let calm = sound && !committee.exceeds(honest(|member| !member.is_voting()), 20);
-        let too_many_trail = committee.exceeds(honest(|member| member.trails), 40);
+        let too_many_trail = committee.exceeds(honest(|member| member.trails || !member.is_voting()), 20);
         Period { from_us, live, calm, too_many_trail, ..self.clone() }
     }
 }

@@ -26,7 +26,7 @@ pub(super) struct History {
     pub(super) load: Range<Micros>,
     /// For each validator, when it was dead, paused, back but not yet voting, or outside the committee.
     pub(super) outages: Vec<Vec<Range<Micros>>>,
-    /// For each, when it trailed while a certificate could do without all who did. That excuses nobody else.
+    /// For each, when it trailed while those who did, and those who were down, were at most a fifth. That excuses nobody else.
     pub(super) spared: Vec<Vec<Range<Micros>>>,
     /// When each boundary block was first seen to be final.
     pub(super) boundaries_us: Vec<Micros>,
@@ -64,7 +64,9 @@ impl History {
             .map(|id| [history.find_outages(id), history.out_of_office(plan, id)].concat())
             .collect();
         let trailed: Vec<_> = plan.ids().into_par_iter().map(|id| history.trailed(id)).collect();
-        history.spared = while_few(&trailed, |id, at_us| plan.stake_in(history.epoch_at(at_us), id));
+        let stake =
+            |id, at_us| if plan.is_honest(id) { plan.stake_in(history.epoch_at(at_us), id) } else { 0 };
+        history.spared = while_few(&trailed, &history.outages, stake);
         Ok(history)
     }
 
@@ -201,20 +203,22 @@ impl History {
     }
 }
 
-/// The parts of the times when each has `trailed` in which no more than two fifths of the `stake` did.
+/// The parts of the times when each has `trailed` in which no more than a fifth of the `stake` did that, or was `down`.
 fn while_few(
     trailed: &[Vec<Range<Micros>>],
+    down: &[Vec<Range<Micros>>],
     stake: impl Fn(ValidatorId, Micros) -> u64,
 ) -> Vec<Vec<Range<Micros>>> {
-    let trails = |own: &[Range<Micros>], at_us| own.iter().any(|it| it.contains(&at_us));
-    let moments = BTreeSet::from_iter(trailed.iter().flatten().flat_map(|it| [it.start, it.end]));
+    let holds = |own: &[Range<Micros>], at_us| own.iter().any(|it| it.contains(&at_us));
+    let moments = BTreeSet::from_iter(trailed.iter().chain(down).flatten().flat_map(|it| [it.start, it.end]));
     let are_few = Vec::from_iter(moments.into_iter().map(|at_us| {
-        let trailing = (0..).zip(trailed).filter(|(_, own)| trails(own, at_us));
-        (at_us, trailing.map(|(id, _)| stake(id, at_us)).sum::<u64>() * 5 <= TOTAL_STAKE * 2)
+        let all = (0..).zip(trailed.iter().zip(down));
+        let absent = all.filter(|(_, (trailed, down))| holds(trailed, at_us) || holds(down, at_us));
+        (at_us, absent.map(|(id, _)| stake(id, at_us)).sum::<u64>() * 5 <= TOTAL_STAKE)
     }));
     trailed
         .iter()
-        .map(|own| spans(are_few.iter().map(|&(at_us, few)| (at_us, few && trails(own, at_us)))))
+        .map(|own| spans(are_few.iter().map(|&(at_us, few)| (at_us, few && holds(own, at_us)))))
         .collect()
 }
 
@@ -249,9 +253,14 @@ mod tests {
     use super::*;
 
     #[test]
-    fn nobody_is_spared_while_over_two_fifths_trail() {
-        let trailed = [10..50, 20..30].map(|span| vec![span]);
-        assert_eq!(while_few(&trailed, |_, _| TOTAL_STAKE / 5), trailed);
-        assert_eq!(while_few(&trailed, |_, _| TOTAL_STAKE / 4), [vec![10..20, 30..50], vec![]]);
+    fn nobody_is_spared_while_over_a_fifth_trails_or_is_down() {
+        let (trailed, up) = ([10..50, 20..30].map(|span| vec![span]), [vec![], vec![]]);
+        assert_eq!(while_few(&trailed, &up, |_, _| TOTAL_STAKE / 10), trailed);
+        assert_eq!(while_few(&trailed, &up, |_, _| TOTAL_STAKE / 8), [vec![10..20, 30..50], vec![]]);
+        let down = [vec![], vec![0..15, 40..45]];
+        assert_eq!(
+            while_few(&trailed, &down, |_, _| TOTAL_STAKE / 8),
+            [vec![15..20, 30..40, 45..50], vec![]]
+        );
     }
 }

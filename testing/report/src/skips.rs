@@ -21,8 +21,10 @@ pub(super) struct Skips {
     pub(super) skipped_leaders: Vec<Skipped>,
     /// The honest validators that trailed at some time. Their slots do not count meanwhile.
     pub(super) trailed: Vec<ValidatorId>,
-    /// The first slot of each window that a starved leader resigned ahead of time. Those do not count either.
+    /// The first slot of each window whose leader says that it resigned ahead of time, because it was starved.
     resigned_slots: Vec<Slot>,
+    /// The validators that the scenario starves. The windows that these resigned do not count.
+    starved: Vec<ValidatorId>,
     #[serde(flatten)]
     pub(super) windows: Windows,
 }
@@ -113,7 +115,8 @@ pub(super) fn measure(plan: &Plan, chain: &Chain, history: &History, finals: &[(
         for slot in child.skipped_slots().chain([child.slot]) {
             let (leader, during) = (chain.leader(slot), since_us..to_us);
             slots.push((slot, slot != child.slot));
-            let has_resigned = yielded.get(&Window::of(slot)) == Some(&Yielded::Resigned);
+            let has_resigned =
+                plan.is_starved(leader) && yielded.get(&Window::of(slot)) == Some(&Yielded::Resigned);
             if plan.is_honest(leader) && !has_resigned && could_lead(history, leader, slot, &during) {
                 let cut_off = history.was_cut_off(plan, leader, &during);
                 turns.push(Turn { slot, since_us, skipped: slot != child.slot, cut_off });
@@ -144,6 +147,7 @@ pub(super) fn measure(plan: &Plan, chain: &Chain, history: &History, finals: &[(
             .filter(|it| *it.1 == Yielded::Resigned)
             .map(|it| it.0.first())
             .collect(),
+        starved: plan.ids().filter(|&id| plan.is_starved(id)).collect(),
         windows: Windows::count(&slots, |window| yielded.get(&window).copied()),
     }
 }

@@ -25,6 +25,8 @@ pub(super) struct Slots {
     pub(super) one_round_percent: Option<f64>,
     pub(super) slot_certified_max_ms: Option<f64>,
     pub(super) slot_final_max_ms: Option<f64>,
+    /// The same if nobody is excused because it trails.
+    pub(super) slot_final_max_with_trailing_ms: Option<f64>,
     pub(super) slots_timed: u64,
     pub(super) slot_final_over_2s: u64,
     pub(super) slot_final_over_2s_percent: Option<f64>,
@@ -57,7 +59,10 @@ pub(super) fn measure(plan: &Plan, chain: &Chain, history: &History) -> Slots {
     let is_at_boundary = blocks.values().next_back().is_some_and(|(_, header)| chain.is_boundary(header));
     let timeline = &timeline(&watches, is_at_boundary);
     // Outcomes are timed as clients saw them. Only the certificates do not wait for a backlog to be fetched.
-    let [_, finalized] = slowest_views(timeline, &history.excused(plan), history, &watches);
+    let (excused, absences) = (history.excused(plan), |id| history.absences(id).cloned().collect());
+    let [_, finalized] = slowest_views(timeline, (&excused, &absences), history, &watches);
+    let outages = |id| history.outages.get(usize::from(id)).cloned().unwrap_or_default();
+    let [_, with_trailing] = slowest_views(timeline, (&excused, &outages), history, &watches);
     let finality_after_heal_ms = after_heals(history, &watches).map(to_ms);
     let firsts: Vec<_> = blocks.values().copied().collect();
     for disturbed in history.disturbances() {
@@ -69,7 +74,7 @@ pub(super) fn measure(plan: &Plan, chain: &Chain, history: &History) -> Slots {
     let intervals = Spans::new(steps().map(|pair| pair[1].0.saturating_sub(pair[0].0)).collect());
     let one_round =
         blocks.iter().filter(|(_, header)| watches.iter().any(|w| w.one_round.contains(&header.slot)));
-    let [certified, _] = slowest_views(timeline, &history.excused(plan), history, &watches);
+    let [certified, _] = slowest_views(timeline, (&excused, &absences), history, &watches);
     let late = finalized.count() - finalized.count_within(PROMISED_US);
     Slots {
         blocks: blocks.len() as u64,
@@ -79,6 +84,7 @@ pub(super) fn measure(plan: &Plan, chain: &Chain, history: &History) -> Slots {
         one_round_percent: percent(one_round.count() as u64, blocks.len() as u64),
         slot_certified_max_ms: certified.percentile_ms(100.0),
         slot_final_max_ms: finalized.percentile_ms(100.0),
+        slot_final_max_with_trailing_ms: with_trailing.percentile_ms(100.0),
         slots_timed: finalized.count(),
         slot_final_over_2s: late,
         slot_final_over_2s_percent: percent(late, finalized.count()),
@@ -221,17 +227,19 @@ fn joined(history: &History, watches: &[Watch]) -> impl Iterator<Item = Watch> {
     joined.into_values()
 }
 
+/// When the promise applied to nobody, and when not to one validator.
+type Excuses<'a> = (&'a [Range<Micros>], &'a dyn Fn(ValidatorId) -> Vec<Range<Micros>>);
+
 /// Both readings of the two-second promise, each slot as the slowest watcher saw it.
 fn slowest_views(
     timeline: &Timeline,
-    excused_for_all: &[Range<Micros>],
+    (for_all, for_one): Excuses,
     history: &History,
     watches: &[Watch],
 ) -> [Spans; 2] {
     let mut slowest = [BTreeMap::<Slot, Micros>::new(), BTreeMap::new()];
     for watch in joined(history, watches) {
-        let excused =
-            Vec::from_iter(excused_for_all.iter().chain(history.absences(watch.validator)).cloned());
+        let excused = [for_all, &for_one(watch.validator)].concat();
         for (slot, start_us, ends_us) in watch.slots(timeline) {
             for (slowest, end_us) in slowest.iter_mut().zip(ends_us) {
                 if let Some(span) = unexcused(start_us.min(end_us)..end_us, &excused) {
@@ -337,8 +345,14 @@ mod tests {
         };
         let longest_ms = |after: Option<Watch>| {
             let watches: Vec<_> = [watch(0, &[(400, 1), (800, 2)], &[])].into_iter().chain(after).collect();
-            slowest_views(&Timeline::default(), std::slice::from_ref(&excused), &history, &watches)
-                .map(|spans| spans.percentile_ms(100.0))
+            let absences = |id| history.absences(id).cloned().collect();
+            slowest_views(
+                &Timeline::default(),
+                (std::slice::from_ref(&excused), &absences),
+                &history,
+                &watches,
+            )
+            .map(|spans| spans.percentile_ms(100.0))
         };
         let late = watch(4_500, &[(7_500, 4), (7_900, 5)], &[(3, 7_100)]);
         assert_eq!(longest_ms(Some(late)), [Some(2100.0), Some(2500.0)]);

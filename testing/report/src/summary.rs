@@ -64,9 +64,10 @@ impl Report {
         );
         let healed = slots.finality_after_heal_ms.map(|ms| format!("; final {ms:.0} ms after a heal"));
         let timing = format!(
-            "certified within {} ms, final within {} ms, {} of {} over 2 s{}",
+            "certified within {} ms, final within {} ms ({} with all who trailed), {} of {} over 2 s{}",
             ms(slots.slot_certified_max_ms),
             ms(slots.slot_final_max_ms),
+            ms(slots.slot_final_max_with_trailing_ms),
             slots.slot_final_over_2s,
             slots.slots_timed,
             healed.unwrap_or_default()

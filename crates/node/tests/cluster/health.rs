@@ -77,9 +77,12 @@ async fn one_that_trails_is_not_healthy_and_hands_back_what_it_owes_until_it_kee
         amount += 1;
         let transfer = cluster.transfer(0, 0, amount).await;
         let reply = cluster.submit(0, &transfer).await;
-        if reply.0.status() != 200 || amount == 50 {
+        if reply.0.status() != 200 {
             break (transfer, reply);
         }
+        let TransferStatus::Final { receipt, .. } = reply.json() else { panic!("it gave no receipt") };
+        assert_eq!(cluster.test.chain.leader(receipt.block.header.slot), 0, "it has another leader's block");
+        assert!(amount < 50, "no other leader takes a transfer");
     };
     assert_eq!(owed.code(), Code::CatchingUp);
     assert!(!cluster.wait_for(0, |status| status.trailing).await.healthy);

@@ -116,19 +116,26 @@ fn certificates_that_come_in_time_do_not_excuse_a_late_outcome() {
     breaks(&["two_seconds_final"], |run| announce_at(run, 8_001));
 }
 
-/// Validator 0 is the one that is watched.
+/// Validator 4 has 16%, and each of the others 21%. It counts as honest here, so its lies break other promises.
 #[test]
-fn one_that_trails_excuses_only_itself_and_only_while_certificates_can_do_without_all_who_do() {
-    let late_beside = |run: &mut Run, trailing: &[usize]| {
+fn one_that_trails_excuses_only_itself_and_only_while_at_most_a_fifth_does() {
+    let late_beside = |watched: usize, trailing: &[usize]| {
+        let mut run = crate::faultless();
+        run.has_liar = false;
+        for line in run.log.iter_mut().filter(|line| line["type"] == "event" || line["type"] == "watch") {
+            line["validator"] = json!(watched);
+        }
         for &id in trailing {
             run.ask(5_000, id, "/v1/status", json!({"phase": "voting", "height": 12, "trailing": true}));
         }
-        stall(run, 6_100..9_000);
+        stall(&mut run, 6_100..9_000);
+        let broken = crate::with_verdict(run.write().path(), tidewater_checker::Verdict::Violated);
+        Vec::from_iter(broken.into_iter().filter(|it| it.starts_with("two_seconds")))
     };
-    let late = ["two_seconds_certified", "two_seconds_final"];
-    breaks(&[], |run| late_beside(run, &[0]));
-    breaks(&late, |run| late_beside(run, &[1, 2]));
-    breaks(&late, |run| late_beside(run, &[0, 1, 2]));
+    assert!(late_beside(4, &[4]).is_empty());
+    for (watched, trailing) in [(0, &[0][..]), (0, &[4]), (4, &[0, 4]), (0, &[1, 2]), (0, &[0, 1, 2])] {
+        assert_eq!(late_beside(watched, trailing), ["two_seconds_certified", "two_seconds_final"]);
+    }
 }
 
 /// The chain goes on for 1.6 s of a partition that ends at 8.1 s, and the watched validator announces none of that.

@@ -28,6 +28,7 @@ pub(crate) struct Run {
     /// By height, from the genesis block.
     pub blocks: Vec<Block>,
     pub newcomers: usize,
+    pub has_liar: bool,
     pub followers: usize,
     pub audit_all: bool,
     pub log: Vec<Value>,
@@ -75,6 +76,7 @@ impl Run {
             forge,
             blocks,
             newcomers: 0,
+            has_liar: true,
             followers: 0,
             audit_all: false,
             log: Vec::new(),
@@ -195,7 +197,7 @@ impl Run {
         let write = |name, bytes: &[u8]| std::fs::write(dir.path().join(name), bytes).unwrap();
         let compress = |name, bytes: Vec<u8>| write(name, &zstd::encode_all(&bytes[..], 1).unwrap());
         let validators: Vec<_> = (0..VALIDATORS)
-            .map(|id| json!({"stake": stake(id), "lie": (id == LIAR).then_some("mix")}))
+            .map(|id| json!({"stake": stake(id), "lie": (id == LIAR && self.has_liar).then_some("mix")}))
             .chain(vec![json!({"stake": 0}); self.newcomers])
             .collect();
         let run = json!({"validators": validators, "followers": self.followers, "audit_all": self.audit_all});

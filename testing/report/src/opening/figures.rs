@@ -30,6 +30,7 @@ const TOPICS: [(&str, &[Figure]); 4] = [
     ("Slots", &[
         ("slot_certified_max_ms", "longest until certified, while the promise of two seconds applied", 0, " ms"),
         ("slot_final_max_ms", "longest until irrevocable, likewise", 0, " ms"),
+        ("slot_final_max_with_trailing_ms", "the same, with every validator that trailed", 0, " ms"),
         ("honest_slots_skipped_percent", "skipped, of those of honest, running leaders", 1, "%"),
         ("finality_after_heal_ms", "longest from a healing until a final block", 0, " ms"),
         ("rejoin_max_s", "longest from a restart until a vote", 1, " s"),

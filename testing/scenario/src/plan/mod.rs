@@ -339,6 +339,11 @@ impl Plan {
         self.group(id).map_or(self.scenario.machine, |group| group.machine)
     }
 
+    /// Whether the scenario takes processor time from a validator's machine. Only that excuses a window that it resigns.
+    pub fn is_starved(&self, id: ValidatorId) -> bool {
+        self.weakness(id).is_some_and(|it| it.cores.is_some() || it.stolen_percent > 0.0)
+    }
+
     /// Each weak machine, with the validators on it.
     pub fn weak_machines(&self) -> Vec<(Weakness, Vec<ValidatorId>)> {
         let mut machines = BTreeMap::new();

@@ -70,6 +70,18 @@ pub(super) struct Row {
     pub(super) decided_after_start_ms: u64,
 }
 
+/// What the honest validators hold that trail or are down `at` that time. Over a fifth of that excuses none of them.
+fn absent_stake(stage: &Stage, diaries: &[Diary], at: Nanos) -> u64 {
+    let is_absent = |diary: &Diary| diary.trailed(at, at) || !diary.was_present(at);
+    let honest = stage.plan.ids().filter(|&id| stage.plan.is_honest(id));
+    stage.plan.stake_of(honest.filter(|&id| is_absent(&diaries[usize::from(id)])))
+}
+
+/// Whether the scenario takes processor time from a validator, by itself or as a recorded fleet lost it.
+fn is_starved(stage: &Stage, id: ValidatorId) -> bool {
+    stage.plan.is_starved(id) || stage.plan.scenario.forecast.as_ref().is_some_and(|it| it.recorded.is_some())
+}
+
 /// The slots that began during `run`, as far as some validator has decided them, and any later one that stalled.
 /// Whatever a validator has not reached by the end counts as reached then.
 pub(super) fn rows(stage: &Stage, diaries: &[Diary], run: &Range<Nanos>) -> Vec<Row> {
@@ -97,9 +109,7 @@ pub(super) fn rows(stage: &Stage, diaries: &[Diary], run: &Range<Nanos>) -> Vec<
             Spread::of(seen.iter().filter_map(|it| Some(since(closed?, when(it)))))
         };
         let start = starts.iter().copied().max().unwrap_or(0);
-        // A certificate can do without two fifths, so more than that have no excuse.
-        let trailing = stage.plan.ids().filter(|&id| diaries[usize::from(id)].trailed(start, start));
-        let are_few = stage.plan.stake_of(trailing) * 5 <= TOTAL_STAKE * 2;
+        let are_few = absent_stake(stage, diaries, start) * 5 <= TOTAL_STAKE;
         let is_spared = |id: ValidatorId, from, to| are_few && diaries[usize::from(id)].trailed(from, to);
         let after_start = |when: fn(&Milestones) -> Option<Nanos>| {
             let all = stage.steady.iter().zip(seen.iter().zip(&starts));
@@ -116,7 +126,7 @@ pub(super) fn rows(stage: &Stage, diaries: &[Diary], run: &Range<Nanos>) -> Vec<
         };
         let yielded = diaries[usize::from(leader_id)].yielded.get(&Window::of(slot)).copied();
         let present = diaries[usize::from(leader_id)].was_present(start)
-            && yielded != Some(Yielded::Resigned)
+            && (yielded != Some(Yielded::Resigned) || !is_starved(stage, leader_id))
             // It resigns during the window before.
             && (blocks.contains_key(&slot) || !is_spared(leader_id, window_start.saturating_sub(STALL_MS * MS), start))
             && (blocks.contains_key(&slot) || !splits.iter().any(was_cut_off))
