@@ -54,6 +54,9 @@ pub enum IntentError {
         "new keys would hold over 20% of the stake, so they must approve too; use `tidewater approve` and `tidewater enact`"
     )]
     Newcomers,
+    /// The operator's config says the opposite.
+    #[error("it moves the chain to protocol {PROTOCOL}, and the config has `withhold_upgrade`")]
+    Withheld,
     /// No proposal could make these changes.
     #[error(transparent)]
     Invalid(#[from] ProposalError),
@@ -63,7 +66,7 @@ impl IntentError {
     /// Whether nothing can come of the intent after `height`, not even of approvals that have been made of it.
     pub fn is_final(&self, height: Height) -> bool {
         match self {
-            Self::UnknownEpoch => false,
+            Self::UnknownEpoch | Self::Withheld => false,
             Self::Expired(until) => height >= until / LEASE_BLOCKS * LEASE_BLOCKS,
             _ => true,
         }
@@ -101,8 +104,26 @@ fn subjects(changes: &[Change]) -> HashSet<Subject<'_>> {
     of_each.collect()
 }
 
+fn has_drifted(first: &Committee, later: &Committee) -> bool {
+    later.total().abs_diff(first.total()) > first.total() / TOTAL_DRIFT_PARTS
+}
+
 fn encode(value: &impl BorshSerialize) -> Vec<u8> {
     borsh::to_vec(value).expect("writing to memory cannot fail")
+}
+
+impl Preview {
+    /// Whether it moves `chain` to the latest protocol, at which every older program stops. That cannot be undone.
+    pub fn is_upgrade(&self, chain: &Chain) -> bool {
+        chain.latest_epoch().rules.protocol < PROTOCOL && self.rules.protocol >= PROTOCOL
+    }
+
+    /// Whether it would also stop former members, if they run an older program. They keep shares until they have handed over.
+    pub fn may_stop_leavers(&self, chain: &Chain) -> bool {
+        let has_left =
+            |(id, entry): (_, &Entry)| self.present.entry(id).is_none_or(|it| it.vote_key != entry.vote_key);
+        self.is_upgrade(chain) && chain.epochs().flat_map(|it| it.committee.entries()).any(has_left)
+    }
 }
 
 impl From<Proposal> for Intent {
@@ -155,6 +176,12 @@ impl Intent {
         later.iter().try_fold(draft(first)?, |_, epoch| draft(epoch))
     }
 
+    /// Whether the total stake has been over a tenth away from what it was written for.
+    pub fn is_diluted(&self, chain: &Chain) -> bool {
+        let mut since = chain.epochs().skip_while(|epoch| epoch.hash != self.written_for);
+        since.next().is_some_and(|first| since.any(|it| has_drifted(&first.committee, &it.committee)))
+    }
+
     fn draft(
         &self,
         chain: &Chain,
@@ -174,13 +201,15 @@ impl Intent {
     fn outlasts(&self, first: &Committee, epoch: &Epoch) -> Result<(), IntentError> {
         let Some(proof) = &epoch.proof else { return Ok(()) };
         let other = Self::from(proof.change.approved.proposal.clone());
-        let names_a_stake = self.changes.iter().any(|it| !matches!(it, Change::Set(_)));
-        let drift = epoch.committee.total().abs_diff(first.total());
+        let names_a_stake = self
+            .changes
+            .iter()
+            .any(|it| matches!(it, Change::Admit(_) | Change::SetStake { stake: 1.., .. }));
         if other.changes == self.changes {
             Err(IntentError::Enacted(epoch.number))
         } else if !subjects(&other.changes).is_disjoint(&subjects(&self.changes)) {
             Err(IntentError::Overtaken(epoch.number))
-        } else if names_a_stake && drift > first.total() / TOTAL_DRIFT_PARTS {
+        } else if names_a_stake && has_drifted(first, &epoch.committee) {
             Err(IntentError::Diluted(epoch.number))
         } else {
             Ok(())

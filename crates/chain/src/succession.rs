@@ -5,17 +5,17 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use borsh::BorshSerialize;
+use borsh::{BorshDeserialize, BorshSerialize};
 use serde::{Deserialize, Serialize};
 
 use crate::{
     Aggregate, Announcement, ApprovedProposal, BlockId, BlockKind, Certificate, Chain, Change, Claim, Domain,
-    EpochChange, EpochChangeProof, FinalityProof, Hash, Header, PROTOCOL, Parameter, Proposal, Recovered,
-    Stake, ValidatorId, ValidatorKeys, Vote, VoteKey, VoteSignature, epoch_of, quorum,
+    EpochChange, EpochChangeProof, FinalityProof, Hash, Header, Parameter, Proposal, Recovered, Stake,
+    ValidatorId, ValidatorKeys, Vote, VoteKey, VoteSignature, epoch_of, quorum,
 };
 
 /// What one survivor's log holds, as it stops voting in an epoch for good.
-#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Debug, Clone, PartialEq, Eq, BorshSerialize, BorshDeserialize, Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
 pub struct Testament {
     /// Whose it is.
@@ -24,7 +24,7 @@ pub struct Testament {
     signature: VoteSignature,
 }
 
-#[derive(Debug, Clone, PartialEq, Eq, BorshSerialize, Serialize, Deserialize)]
+#[derive(Debug, Clone, PartialEq, Eq, BorshSerialize, BorshDeserialize, Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
 struct LastLog {
     /// The hash of the latest epoch that it knows.
@@ -104,6 +104,26 @@ impl Testament {
         Self { vote_key: keys.vote_key(), log, signature }
     }
 
+    /// The hash of the epoch that it closes.
+    pub fn epoch(&self) -> Hash {
+        self.log.epoch
+    }
+
+    /// Whether it shows a final block of the latest epoch, and nothing that would end that. If not, a succession may be
+    /// [refused](SuccessionError::Changing).
+    pub fn is_settled(&self, chain: &Chain) -> bool {
+        let LastLog { last_final, headers, voted, notarized: certificates, .. } = &self.log;
+        let is_latest = |it: &FinalityProof| {
+            let header = it.certified();
+            epoch_of(header.slot) == u64::from(chain.latest_epoch().number)
+                && header.kind() == BlockKind::Ordinary
+        };
+        let may_be_final =
+            |block| voted.contains(&block) || certificates.iter().any(|it| notarized(it) == Some(block));
+        last_final.as_ref().is_some_and(is_latest)
+            && !headers.iter().any(|it| it.kind() != BlockKind::Ordinary && may_be_final(it.id(&chain.id())))
+    }
+
     /// Its member, if all its signatures are good. Certificates that are among the `checked` are not checked again.
     fn check<'a>(&'a self, chain: &Chain, checked: &mut BTreeSet<&'a Certificate>) -> Option<ValidatorId> {
         let (committee, log) = (&chain.latest_epoch().committee, &self.log);
@@ -147,7 +167,8 @@ impl Succession {
         let lost = committee.by_member().filter(|id| !logs.contains_key(id));
         let removals =
             lost.filter_map(|id| Some(Change::SetStake { member: committee.member(id)?, stake: 0 }));
-        let upgrade = (epoch.rules.protocol < PROTOCOL).then_some(Change::Set(Parameter::Protocol(PROTOCOL)));
+        // Protocol 1 has no epochs. Any other move has checks of its own, which the survivors can make afterwards.
+        let upgrade = epoch.rules.predates_epochs().then_some(Change::Set(Parameter::Protocol(2)));
         let changes = removals.chain(upgrade).collect();
         let proposal = Proposal { previous: epoch.hash, expires: boundary.height, changes };
         let nobody = Aggregate { signers: committee.signers([]), signature: VoteSignature([0; 96]) };

@@ -3,12 +3,11 @@
 //! Retired keys still make valid signatures, so peers alone could lead one that is behind onto a false chain. Against that it has
 //! what its machine remembers, its sources, and its operator's trusted hash.
 
-use std::path::PathBuf;
 use std::sync::Arc;
 use std::time::Duration;
 
 use anyhow::{Result, bail, ensure};
-use tidewater_chain::{Chain, EpochNumber, Hash, Outside, Recovered};
+use tidewater_chain::{Chain, EpochNumber, Hash, Outside, Recovered, Restriction, Restrictions};
 use tidewater_client::Timing;
 use tidewater_validator::Halt;
 
@@ -57,10 +56,6 @@ impl Bearings {
 
     /// Asks the sources. After a short `absence` a silent one costs only a slot.
     pub(crate) fn renew(&mut self, config: &Config, absence: Duration) -> Result<()> {
-        let dispute = dispute_file(config);
-        if let (Ok(cause), None) = (std::fs::read_to_string(&dispute), config.trusted_hash) {
-            bail!("an earlier start has stopped, as {} notes: {cause}", dispute.display());
-        }
         let delay = self.chain.slot_time() * self.chain.activation_delay() as u32;
         let is_empty = tidewater_store::chain_id(&config.data_dir).is_none()
             || tidewater_store::has_empty_log(&config.data_dir);
@@ -132,18 +127,16 @@ fn number_of(chain: &Chain, hash: Hash) -> Option<EpochNumber> {
     chain.epochs().find(|epoch| epoch.hash == hash).map(|epoch| epoch.number)
 }
 
-fn dispute_file(config: &Config) -> PathBuf {
-    config.data_dir.join("disputed")
+/// What keeps a validator that has stopped for a dispute from starting again without a trusted hash. It may have taken the
+/// false change by then, and that may have unseated the peer that disagreed.
+pub(crate) fn dispute_in(error: &anyhow::Error) -> Option<Restriction> {
+    let halt = error.downcast_ref().filter(|it| matches!(it, Halt::Disputed(_) | Halt::RivalChanges(..)));
+    halt.map(|it: &Halt| Restriction::Dispute(it.to_string()))
 }
 
-/// Keeps a validator that has stopped for a dispute from starting again without a trusted hash. It may have taken the false
-/// change by then, and that may have unseated the peer that disagreed.
-pub(crate) fn note_dispute(config: &Config, error: &anyhow::Error) {
-    if let Some(halt @ (Halt::Disputed(_) | Halt::RivalChanges(..))) = error.downcast_ref()
-        && let Err(error) = crate::files::create(&dispute_file(config), halt.to_string().as_bytes(), 0o644)
-    {
-        tracing::warn!(%error, "cannot note the dispute in the data folder");
-    }
+pub(crate) fn check_undisputed(config: &Config, restrictions: &Restrictions) -> Result<()> {
+    let dispute = restrictions.dispute.as_ref().filter(|_| config.trusted_hash.is_none());
+    dispute.map_or(Ok(()), |cause| bail!("an earlier start has stopped: {cause}"))
 }
 
 #[test]

@@ -9,6 +9,8 @@ use tidewater_validator::{IntentStanding, Validator};
 use crate::intents::describe;
 use crate::runtime::Handle;
 
+const STOPPING: &str = "the validator is stopping; run this again once it is back";
+
 /// What a validator tells its operator of intents.
 #[derive(Debug, Serialize, Deserialize)]
 pub struct IntentBook {
@@ -37,8 +39,9 @@ pub(crate) async fn take(node: &Handle, intent: Intent) -> Result<()> {
         chain.latest_epoch().committee.contains(node.me),
         "this validator is no member, so it has no say"
     );
-    intent.proposal(chain, height)?;
-    node.intents.change(|intents| {
+    let (_, preview) = intent.proposal(chain, height)?;
+    ensure!(!(node.intents.withholds_upgrade && preview.is_upgrade(chain)), IntentError::Withheld);
+    let logged = node.change_intents(|intents| {
         let is_open =
             |it: &Intent| matches!(it.proposal(chain, height), Ok(_) | Err(IntentError::UnknownEpoch));
         intents.retain(|it| it.changes != intent.changes && is_open(it));
@@ -49,17 +52,16 @@ pub(crate) async fn take(node: &Handle, intent: Intent) -> Result<()> {
         intents.push(intent);
         Ok(())
     })?;
-    node.tell_wishes();
-    Ok(())
+    logged.await.context(STOPPING)
 }
 
 pub(crate) async fn withdraw(node: &Handle, id: Hash) -> Result<Height> {
-    node.intents.change(|intents| {
+    let logged = node.change_intents(|intents| {
         intents.retain(|it| it.id() != id);
         Ok(())
     })?;
+    logged.await.context(STOPPING)?;
     // The machine has the news before it is asked, so it has signed nothing that holds for longer.
-    node.tell_wishes();
     let status = node.ask(Validator::status).await.ok().context("the validator is overloaded")?;
     let last = Intent::lease_at(status.tip.height);
     // Before a restart it may have been a few blocks further.

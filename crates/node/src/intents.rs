@@ -1,71 +1,53 @@
-//! Keeps the operator's intents in the data folder, hands them to the machine, and says how each stands.
+//! Hands the operator's intents to the log and the machine, and says how each stands.
 
-use std::io::ErrorKind;
-use std::path::PathBuf;
 use std::sync::Arc;
 
-use anyhow::{Context, Result};
+use anyhow::Result;
 use parking_lot::Mutex;
 use tidewater_api::{IntentStage as Stage, IntentStatus};
-use tidewater_chain::{Chain, Change, Intent, IntentError, MAX_INTENTS, PROTOCOL, Parameter, Recovered};
+use tidewater_chain::{Chain, Change, Intent, IntentError, PROTOCOL, Parameter, Restrictions};
 use tidewater_net::Versions;
 use tidewater_validator::{IntentStage, IntentStanding, Wishes};
 
-use crate::{Config, files};
+use crate::Config;
 
-const FILE: &str = "intents.json";
 const CHANGES_IN_A_GIST: usize = 4;
 
 pub(crate) struct IntentDesk {
-    path: PathBuf,
     takes_upgrades: bool,
+    pub(crate) withholds_upgrade: bool,
     given: Mutex<Arc<[Intent]>>,
-    /// Held while the file is written, which the core must not wait for.
-    writing: Mutex<()>,
     shown: Mutex<Vec<IntentStatus>>,
 }
 
 impl IntentDesk {
-    /// A file that cannot be read costs only its intents, which the status then shows this validator to be missing from.
-    pub(crate) fn open(config: &Config, recovered: &Recovered) -> Self {
-        let path = config.data_dir.join(FILE);
-        let read = std::fs::read(&path).and_then(|json| Ok(serde_json::from_slice::<Vec<Intent>>(&json)?));
-        if let Some(error) = read.as_ref().err().filter(|it| it.kind() != ErrorKind::NotFound) {
-            tracing::warn!(%error, "{FILE} cannot be read; give each intent again with `tidewater intend`");
-        }
+    pub(crate) fn open(config: &Config, logged: &Restrictions) -> Self {
         let speaks_it = config.link_versions().newest >= Versions::first_with(PROTOCOL);
-        let desk = Self {
-            path,
+        Self {
             takes_upgrades: speaks_it && !config.withhold_upgrade,
-            given: Mutex::new(read.into_iter().flatten().take(MAX_INTENTS).collect()),
-            writing: Mutex::default(),
+            withholds_upgrade: config.withhold_upgrade,
+            given: Mutex::new(logged.intents.iter().flatten().cloned().collect()),
             shown: Mutex::default(),
-        };
-        // Only the anchor tells a folder from its backup. Peers forget the votes that would show one to be old.
-        if recovered.fence.is_none() || !recovered.is_anchored {
-            desk.forget();
-        }
-        desk
-    }
-
-    /// For a data folder that may be an old copy, and so hold intents that have been withdrawn since.
-    pub(crate) fn forget(&self) {
-        if !std::mem::take(&mut *self.given.lock()).is_empty() {
-            tracing::warn!(
-                "{FILE} may be old, so it is set aside; give each intent again with `tidewater intend`"
-            );
-            let aside = self.path.with_extension("old");
-            if let Err(error) = std::fs::rename(&self.path, &aside).and_then(|()| files::sync(&aside)) {
-                tracing::warn!(%error, "{FILE} cannot be set aside; delete it");
-            }
         }
     }
 
     /// The lock is held until they are sent, so that older wishes never follow newer ones.
-    pub(crate) fn tell(&self, needs_leavers: impl FnOnce() -> bool, send: impl FnOnce(Wishes)) {
+    pub(crate) fn tell(
+        &self,
+        is_handing_over: bool,
+        lacks_shares: impl FnOnce() -> bool,
+        send: impl FnOnce(Wishes),
+    ) {
         let intents = self.given.lock();
-        let needs_leavers = !intents.is_empty() && needs_leavers();
-        send(Wishes { intents: intents.clone(), takes_upgrades: self.takes_upgrades, needs_leavers });
+        let needs_leavers = !intents.is_empty() && (is_handing_over || lacks_shares());
+        let Self { takes_upgrades, withholds_upgrade, .. } = *self;
+        send(Wishes {
+            intents: intents.clone(),
+            takes_upgrades,
+            withholds_upgrade,
+            is_handing_over,
+            needs_leavers,
+        });
     }
 
     /// Takes how the intents stand, for the API.
@@ -89,16 +71,17 @@ impl IntentDesk {
         self.given.lock().to_vec()
     }
 
-    /// The change holds once it is on the disk.
-    pub(crate) fn change(&self, change: impl FnOnce(&mut Vec<Intent>) -> Result<()>) -> Result<()> {
-        let _writing = self.writing.lock();
-        let mut intents = self.given();
+    /// The lock is held until the outcome is on its way to the `log`, so that older intents never follow newer ones there.
+    pub(crate) fn change<T>(
+        &self,
+        change: impl FnOnce(&mut Vec<Intent>) -> Result<()>,
+        log: impl FnOnce(Vec<Intent>) -> T,
+    ) -> Result<T> {
+        let mut given = self.given.lock();
+        let mut intents = given.to_vec();
         change(&mut intents)?;
-        files::replace(&self.path, &serde_json::to_vec_pretty(&intents)?).with_context(|| {
-            format!("the validator cannot write {}, so nothing has changed", self.path.display())
-        })?;
-        *self.given.lock() = intents.into();
-        Ok(())
+        *given = intents.as_slice().into();
+        Ok(log(intents))
     }
 }
 

@@ -25,6 +25,7 @@ mod names;
 mod node;
 mod operator;
 mod peers;
+mod restrictions;
 mod runtime;
 pub mod secrets;
 mod sightings;
@@ -43,5 +44,5 @@ pub use operator::{
     intents, restore_block, restore_epoch, stored_height, tie_parent, tie_start, wanted_blocks, withdraw,
 };
 pub use runtime::{SecondCopy, wall_clock_ms};
-pub use succession::Stopped;
+pub use succession::{Assurances, Stopped};
 pub use validator_key::ValidatorKey;

@@ -5,7 +5,7 @@ use std::io::{self, ErrorKind, Read};
 use std::path::PathBuf;
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use tidewater_chain::{Address, EpochRecord, Header, Height, Reached, Slot};
+use tidewater_chain::{Address, EpochRecord, Header, Height, Reached, Restrictions, Slot};
 use tidewater_ledger::{RecentNumbers, Snapshot, SpentBlock};
 use xxhash_rust::xxh3::Xxh3;
 
@@ -38,6 +38,7 @@ pub(crate) struct Checkpoint {
 pub(crate) struct Tail {
     pub(crate) history: History,
     pub(crate) frozen: Vec<(Address, Height)>,
+    pub(crate) restrictions: Restrictions,
 }
 
 impl Tail {
@@ -48,9 +49,10 @@ impl Tail {
             0 => Ok(Self {
                 history: History { unchecked: Height::MAX, ..History::default() },
                 frozen: Vec::new(),
+                restrictions: Restrictions::default(),
             }),
-            // One that ends before the lasting fence has none, and one that ends before the frozen accounts has none of those.
-            _ => Self::deserialize_reader(&mut rest.chain(&[0; 5][..])),
+            // One that ends before the lasting fence, the frozen accounts or the restrictions has none.
+            _ => Self::deserialize_reader(&mut rest.chain(&[0; 8][..])),
         }
     }
 }
@@ -96,6 +98,10 @@ impl Checkpoints {
         self.dir.join(format!("{height:012}"))
     }
 
+    pub(crate) fn exist(&self) -> bool {
+        self.dir.exists()
+    }
+
     pub(crate) fn newest_first(&self) -> Result<Vec<Height>> {
         let heights = list(&self.dir, |name| name.parse().ok().filter(|_| name.len() == 12))?;
         Ok(heights.into_iter().rev().collect())
@@ -105,7 +111,11 @@ impl Checkpoints {
     pub(crate) fn read(&self, height: Height) -> Result<Option<Checkpoint>> {
         let path = self.path(height);
         let whole = File::open(&path).and_then(|it| self.reads.read(&it, 0, it.metadata()?.len() as usize));
-        Ok(whole.context("read", &path)?.if_read().and_then(|bytes| unseal(self.salt ^ height, &bytes)))
+        let bytes = whole.context("read", &path)?.if_read();
+        Ok(bytes.and_then(|bytes| unseal(self.salt ^ height, &bytes)).map(|mut it: Checkpoint| {
+            it.live.restrictions = std::mem::take(&mut it.tail.restrictions);
+            it
+        }))
     }
 
     fn kept_dir(&self) -> PathBuf {
@@ -177,8 +187,8 @@ impl Checkpoints {
         }
         put(&encode(history))?;
         let frozen = snapshot.freezes().list();
-        if !frozen.is_empty() {
-            put(&encode(&frozen))?;
+        if !frozen.is_empty() || live.restrictions != Restrictions::default() {
+            put(&encode(&(frozen, &live.restrictions)))?;
         }
         file.append(&hasher.digest().to_le_bytes())?;
         file.finish(&self.path(tip.height))?;

@@ -2,7 +2,8 @@
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use tidewater_chain::{
-    Certificate, EpochRecord, Evidence, Finality, Header, Height, SignedVote, Slot, TRANSFER_BYTES, Transfer,
+    Certificate, EpochRecord, Evidence, Finality, Header, Height, Restriction, SignedVote, Slot,
+    TRANSFER_BYTES, Transfer,
 };
 
 use crate::frame::Kind;
@@ -49,6 +50,7 @@ pub(crate) enum Entry {
     },
     ChangesKnown(Height),
     LastingFence(Slot),
+    Restriction(Restriction),
 }
 
 impl Entry {
@@ -61,6 +63,8 @@ impl Entry {
             Self::Vote(_) | Self::Leading(_) | Self::Fence(_) | Self::Revocation => Kind::Pledge,
             // A witness's words are not logged, and these say how far it may have spoken.
             Self::Certificate(_) => Kind::Pledge,
+            // A release that cannot read one takes it for damage, and so does not vote on this log's word.
+            Self::Restriction(_) => Kind::Pledge,
             _ => Kind::Fact,
         }
     }

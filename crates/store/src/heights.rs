@@ -5,7 +5,7 @@
 
 use std::collections::VecDeque;
 use std::fs::File;
-use std::path::PathBuf;
+use std::path::{Path, PathBuf};
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use parking_lot::Mutex;
@@ -45,9 +45,18 @@ pub(crate) struct Heights {
 
 impl Heights {
     pub(crate) fn open(folder: &Folder) -> Result<Self> {
+        Self::with(folder, open_or_create)
+    }
+
+    /// The row at `height`, if that can be read without writing anything.
+    pub(crate) fn peek(folder: &Folder, height: Height) -> Option<Row> {
+        Self::with(folder, |it| File::open(it).context("open", it)).and_then(|it| it.row(height)).ok()?
+    }
+
+    fn with(folder: &Folder, open: fn(&Path) -> Result<File>) -> Result<Self> {
         let (path, label, reads) = (folder.dir.join("heights"), folder.label, folder.reads.clone());
         Ok(Self {
-            file: open_or_create(&path)?,
+            file: open(&path)?,
             path,
             label,
             reads,

@@ -4,7 +4,9 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use tidewater_chain::{BlockId, Certificate, Chain, Evidence, Height, SignedVote, Slot, epoch_of};
+use tidewater_chain::{
+    BlockId, Certificate, Chain, Evidence, Height, Restrictions, SignedVote, Slot, epoch_of,
+};
 
 use crate::entry::Entry;
 use crate::retention::Leaps;
@@ -30,6 +32,9 @@ pub(crate) struct Live {
     pub(crate) dropped: Height,
     /// For the start of each of the log's files, the highest slot of any block that begins in it.
     pub(crate) reach: BTreeMap<Position, Slot>,
+    /// A checkpoint has these in its tail.
+    #[borsh(skip)]
+    pub(crate) restrictions: Restrictions,
 }
 
 impl Live {
@@ -55,6 +60,7 @@ impl Live {
                     .for_each(|it| self.note(chain, tip, at, it));
             }
             Entry::Revocation => self.fence = None,
+            Entry::Restriction(restriction) => self.restrictions.note(restriction),
             Entry::DroppedBelow(first) => {
                 self.dropped = self.dropped.max(first.saturating_sub(1));
                 self.leaps.drop_below(first);
@@ -62,6 +68,12 @@ impl Live {
             Entry::Evidence(evidence) if self.has_room_for(chain, &evidence) => self.evidence.push(evidence),
             _ => {}
         }
+    }
+
+    /// Takes in damage that may hide a pledge. Only a later fence makes up for it, and none makes up for a withdrawal.
+    pub(crate) fn note_hole(&mut self) {
+        self.fence = None;
+        self.restrictions.intents.iter_mut().for_each(Vec::clear);
     }
 
     /// Notes which file the entry at `at` needs, if it is a block's.

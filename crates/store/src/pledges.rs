@@ -59,7 +59,7 @@ impl Settled<'_> {
                         position,
                         "the log is damaged, and cannot vouch for what was signed before"
                     );
-                    live.fence = None;
+                    live.note_hole();
                 }
                 Found::Resumption(begins) => {
                     has_old_tail = true;
@@ -89,11 +89,16 @@ impl Settled<'_> {
             return Ok(found);
         }
         let again = self.read(base.0, base.1, drop)?;
-        let Live { fence: fence @ Some(_), led, votes, certificates, mut blocks, reach, .. } = again.live
+        let Live {
+            fence: fence @ Some(_), led, votes, certificates, mut blocks, reach, restrictions, ..
+        } = again.live
         else {
             return Ok(found);
         };
         blocks.extend(&found.live.blocks);
-        Ok(Pledges { live: Live { fence, led, votes, certificates, blocks, reach, ..found.live }, ..again })
+        Ok(Pledges {
+            live: Live { fence, led, votes, certificates, blocks, reach, restrictions, ..found.live },
+            ..again
+        })
     }
 }

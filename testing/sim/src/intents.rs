@@ -35,7 +35,7 @@ impl World<'_> {
             let of_few =
                 members.contains(&self.hosts[host].id).then(|| intent(latest.hash, vec![limit(777)]));
             let intents = of_all.iter().cloned().chain(of_few).collect();
-            let wishes = Wishes { intents, takes_upgrades: is_unasked, needs_leavers: false };
+            let wishes = Wishes { intents, takes_upgrades: is_unasked, ..Wishes::default() };
             self.deliver(host, Input::Event(Box::new(Event::Wishes(wishes))))?;
         }
         let Some(Ok((_, Preview { present, coming, rules, .. }))) = wanted.map(|it| it.proposal(chain, 0))

@@ -56,8 +56,15 @@ fn a_stake_never_comes_to_mean_another_share() {
     let (shrinking, limit) = ([stake(1, 0), stake(2, 99), stake(3, 201)], Parameter::BlockTransfers(999));
     assert_eq!(fate(&[admit(10, 100)], &shrinking[..1]), Ok(()));
     assert_eq!(fate(&[admit(10, 100)], &shrinking), Err(IntentError::Diluted(2)));
-    assert_eq!(fate(&[stake(0, 0)], &[stake(1, 201)]), Err(IntentError::Diluted(1)));
+    assert_eq!(fate(&[stake(0, 1)], &[stake(1, 201)]), Err(IntentError::Diluted(1)));
     assert_eq!(fate(&[Change::Set(limit)], &shrinking), Ok(()));
+}
+
+#[test]
+fn an_intent_that_names_no_stake_outlasts_a_move_of_the_total() {
+    for change in [stake(0, 0), Change::ReplaceKeys { member: 0, entry: entry(10) }] {
+        assert_eq!(fate(&[change], &[stake(1, 201)]), Ok(()));
+    }
 }
 
 #[test]

@@ -13,8 +13,12 @@ struct Stall {
 
 impl Stall {
     fn new() -> Self {
+        Self::with_protocol(3)
+    }
+
+    fn with_protocol(protocol: u16) -> Self {
         let (test, mut blocks) =
-            (TestChain::with_protocol(&[25, 20, 10, 25, 20], 3), Vec::<Arc<Block>>::new());
+            (TestChain::with_protocol(&[25, 20, 10, 25, 20], protocol), Vec::<Arc<Block>>::new());
         for slot in 1..=3 {
             let parent = blocks.last().map_or(Header::GENESIS, |it| *it.header());
             blocks.push(Arc::new(Block::seal(&test.chain.id(), slot, &parent, 1, Body::default())));
@@ -99,4 +103,26 @@ fn only_a_trusted_hash_proves_it_and_the_old_committee_then_proves_nothing() {
     assert!(chain.is_overturned_by(chain.epoch_at(0), chain.begun()));
     assert_eq!(chain.check_place(stall.blocks[2].header()), Err(ProofError::WrongEpoch));
     assert_eq!(chain.at_genesis().reread_epochs(&file).unwrap().hash, hash);
+}
+
+#[test]
+fn it_keeps_the_protocol_unless_that_has_no_epochs() {
+    let after = |protocol| {
+        let stall = Stall::with_protocol(protocol);
+        stall.test.chain.extend_on_trust(stall.succession(&[1; 3]).unwrap().proof).unwrap();
+        stall.test.chain.latest_epoch().rules.protocol
+    };
+    assert_eq!([1, 2, 3].map(after), [2, 2, 3]);
+}
+
+#[test]
+fn a_testament_shows_by_itself_that_a_change_would_refuse_its_succession() {
+    let mut stall = Stall::new();
+    let announcing = Header { register: Hash::of(&[b"change"]), ..*stall.blocks[2].header() };
+    stall.blocks[2] = Arc::new(Block::join(&stall.test.chain.id(), announcing, Body::default()).unwrap());
+    let is_settled = |voted| stall.testament(0, voted, Vec::new()).is_settled(&stall.test.chain);
+    assert_eq!([1, 2].map(is_settled), [true, false]);
+    assert_eq!(stall.succession(&[2; 3]), Err(SuccessionError::Changing));
+    stall.test.change(vec![Change::Set(Parameter::BlockTransfers(500))]);
+    assert!(!is_settled(0));
 }

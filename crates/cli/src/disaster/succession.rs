@@ -5,7 +5,7 @@ use std::path::PathBuf;
 use anyhow::{Result, anyhow, ensure};
 use serde_json::json;
 use tidewater_chain::{Hash, Succession, SuccessionError, Testament};
-use tidewater_node::{Config, Stopped};
+use tidewater_node::{Assurances, Config, Stopped};
 
 use crate::files;
 use crate::output::{Output, counted, list, quote, spinner};
@@ -23,7 +23,17 @@ With 45% lost that takes 15% of liars, and with 59% lost it takes 1%. Go on only
 #[command(after_help = "Example:\n  tidewater testament ana.testament --config validator.toml")]
 pub(crate) struct GiveTestament {
     /// The file to write, for all the survivors
-    file: PathBuf,
+    #[arg(required_unless_present = "revoke")]
+    file: Option<PathBuf>,
+    /// Give your word that the data folder is no copy and was never rolled back, where no anchor shows that, as after a reboot
+    #[arg(long)]
+    confirm: bool,
+    /// Close the epoch though this log does not show that a succession can follow, because another survivor's does
+    #[arg(long)]
+    behind: bool,
+    /// Take the testament back, so that the validator starts again. If anyone makes a succession with it, the chain can fork
+    #[arg(long, conflicts_with_all = ["file", "confirm", "behind"])]
+    revoke: bool,
     /// The validator's config file
     #[arg(long, value_name = "FILE", env = "TIDEWATER_CONFIG", default_value = "validator.toml")]
     config: PathBuf,
@@ -31,15 +41,22 @@ pub(crate) struct GiveTestament {
 
 impl GiveTestament {
     pub(crate) fn run(self, out: Output) -> Result<()> {
-        ensure!(!self.file.exists(), "{} exists already; name another file", quote(&self.file));
+        let Some(file) = &self.file else {
+            open(&self.config)?.reopen()?;
+            let words =
+                "The testament is revoked. Have every copy of it deleted before you start the validator.";
+            return out.show(words, &json!({ "revoked": true }));
+        };
+        ensure!(!file.exists(), "{} exists already; name another file", quote(file));
+        let assured = Assurances { is_current: self.confirm, is_settled: self.behind };
         let mut stopped = open(&self.config)?;
-        files::create_json(&self.file, &stopped.close_epoch()?)?;
+        files::create_json(file, &stopped.close_epoch(assured)?)?;
         let (epoch, height) = (stopped.chain.latest_epoch().number, stopped.store.archive.height());
         out.show(
             &format!(
                 "Closed epoch {epoch}, with the last final block at height {height}. Give {} to all the survivors, and gather theirs \
                  for `tidewater succeed`.",
-                quote(&self.file)
+                quote(file)
             ),
             &json!({ "epoch": epoch, "height": height }),
         )
@@ -101,11 +118,15 @@ impl Succeed {
         let lost = Vec::from_iter(committee.entries().filter(|(id, _)| !succession.survivors.contains(id)));
         let lost_stake: u128 = lost.iter().map(|&(id, _)| u128::from(committee.stake(id))).sum();
         let (height, last_final) = (succession.proof.change.boundary_height, succession.last_final.height);
+        let upgrade = match chain.latest_epoch().rules.predates_epochs() {
+            true => " Like any first change, it would move the chain to protocol 2.",
+            false => "",
+        };
         let lost = Vec::from_iter(lost.into_iter().map(|(_, entry)| &entry.name));
         out.show(
             &format!(
                 "The chain would go on with {}, after height {height}. They knew it to be final up to {last_final}.\n\
-                 It would remove {}% of the stake: {}.\n\n{DANGER}\n\nIf every survivor sees this hash, run this again with --hash {hash}",
+                 It would remove {}% of the stake: {}.{upgrade}\n\n{DANGER}\n\nIf every survivor sees this hash, run this again with --hash {hash}",
                 counted(succession.survivors.len() as u64, "validator"),
                 lost_stake * 100 / u128::from(committee.total()),
                 list(lost.iter().map(|name| format!("{name:?}")), "")

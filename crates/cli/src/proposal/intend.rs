@@ -39,7 +39,7 @@ impl Own {
 ///
 /// Give the changes as to `tidewater propose`, or a proposal's file, or the id of one that `tidewater intents` lists. It takes 60% of
 /// the present stake and 80% of the stake as it will be. An intent outlasts restarts and other changes. It lapses if one of those
-/// touches the same member or kind of rule, or moves the total stake by a tenth. Give it again after a reboot or a restore. Run this
+/// touches the same member or kind of rule, or, if it names a stake, moves the total by a tenth. Give it again after a reboot or a restore. Run this
 /// on the validator's machine, as its user.
 #[derive(clap::Args)]
 #[command(after_help = "Examples:
@@ -113,7 +113,7 @@ fn find<'a>(intents: impl Iterator<Item = &'a Intent>, id: &str) -> Result<&'a I
 
 /// Take back an intent that you gave your validator
 ///
-/// To hold back an upgrade of the protocol, set `withhold_upgrade` in the config instead.
+/// To hold back an upgrade of the protocol, set `withhold_upgrade` in the config. That overrides any intent which brings it.
 #[derive(clap::Args)]
 #[command(after_help = "Example:\n  tidewater withdraw 5f0c2a9e41d7b388")]
 pub(crate) struct Withdraw {

@@ -7,7 +7,7 @@ use std::time::{Duration, Instant};
 use anyhow::{Result, ensure};
 use futures_util::future::join_all;
 use tidewater_chain::{Chain, Committee, Entry, Preview, Rules, ValidatorId, quorum};
-use tidewater_client::Endpoint;
+use tidewater_client::{Endpoint, Timing, within};
 use tidewater_net::Versions;
 
 use crate::members;
@@ -32,6 +32,14 @@ async fn look(chain: &Chain, preview: &Preview, nodes: &[Endpoint]) -> Result<()
     // Keys that have only ever been members under this protocol were started by a release that knows it.
     let older = chain.epochs().take_while(|epoch| epoch.rules.protocol < *protocol);
     let Some(last_older) = older.last() else { return Ok(()) };
+    if preview.may_stop_leavers(chain) {
+        let statuses = join_all(nodes.iter().map(|it| within(Timing::of(chain).request, it.status()))).await;
+        ensure!(
+            statuses.iter().flatten().all(|it| it.handed_over_percent.is_none()),
+            "former members are still handing old blocks over, and those that lack protocol {protocol} would stop. Wait until \
+             `tidewater status` shows no hand-over, or give --force"
+        );
+    }
     let (versions, faults) = link_versions(nodes, Versions::first_with(*protocol)).await;
     let may_be_old = |&(id, entry): &(ValidatorId, &Entry)| {
         last_older.committee.validator_with(&entry.vote_key).is_some()

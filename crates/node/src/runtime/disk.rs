@@ -5,7 +5,7 @@ use std::sync::atomic::{AtomicBool, AtomicUsize, Ordering::Relaxed};
 use std::time::Instant;
 
 use anyhow::{Context, Result};
-use tidewater_chain::{Height, Record, TRANSFER_BYTES};
+use tidewater_chain::{Height, Record, Restriction, TRANSFER_BYTES};
 use tidewater_ledger::Snapshot;
 use tidewater_server::Metrics;
 use tidewater_store::Log;
@@ -26,6 +26,8 @@ pub(super) enum Task {
     Sync(u64),
     /// To be done once all that has been written is durable.
     AfterSync(Box<dyn FnOnce() + Send>),
+    /// To be written and synced, after which the rest is done.
+    Restrict(Restriction, Box<dyn FnOnce() + Send>),
     /// The ledger as of the last final block written.
     Checkpoint(Snapshot),
     DropBelow(Height),
@@ -131,6 +133,7 @@ impl Writer<'_> {
                 }
                 Task::DropBelow(height) => self.log.drop_below(height)?,
                 Task::AfterSync(work) => self.log.sync().map(|()| work())?,
+                Task::Restrict(restriction, then) => self.log.restrict(restriction).map(|()| then())?,
                 Task::Sync(number) => sync = Some(number),
                 Task::Checkpoint(snapshot) if self.log.wants_checkpoint() => self.log.checkpoint(snapshot),
                 // The core saw the same request twice.

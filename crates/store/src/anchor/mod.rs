@@ -240,8 +240,13 @@ impl Anchor {
 
     /// The validator is about to sign on the strength of this log, so from now on no other is whole.
     pub(crate) fn cast(&mut self, vouches: bool) {
-        self.vouches = vouches || (self.follows && self.vouches);
-        (self.follows, self.has_voted) = (true, true);
+        self.bind();
+        (self.vouches, self.has_voted) = (vouches || self.vouches, true);
+    }
+
+    /// From now on no other log is whole, and this one only if it was.
+    pub(crate) fn bind(&mut self) {
+        (self.vouches, self.follows) = (self.follows && self.vouches, true);
     }
 
     /// Whether a later start may yet find the log whole, for nothing has been signed since its unreadable mark.

@@ -9,7 +9,7 @@ const SAVED: Height = 384;
 const TIP: Height = 400;
 
 /// It has no checkpoint, and its blocks have so many `transfers`.
-fn with_a_snapshot(transfers: u64) -> World {
+pub(crate) fn with_a_snapshot(transfers: u64) -> World {
     let world = World::new(TIP, transfers);
     let (mut store, chain) = (world.open(), &world.test.chain);
     world.advance(&mut store, SAVED);

@@ -46,6 +46,10 @@ pub struct Wishes {
     pub intents: Arc<[Intent]>,
     /// Whether the chain is to take the latest protocol that this build knows, once enough of the stake is ready.
     pub takes_upgrades: bool,
+    /// Whether no intent is to bring that protocol either.
+    pub withholds_upgrade: bool,
+    /// Whether the latest committee has yet to take the archive over, so that no upgrade should stop a former member.
+    pub is_handing_over: bool,
     /// Whether former members may still hold shares that we need, so that no new key should get the index of one.
     pub needs_leavers: bool,
 }
@@ -59,7 +63,7 @@ pub enum IntentStage {
     Grace(Height),
     /// It waits until 40% of the stake has the history of blocks.
     History,
-    /// It would give away the index of a leaver who may still be handing over.
+    /// It would stop a leaver who may still be handing over, or give away its index.
     HandOver,
     /// An earlier change has yet to take effect.
     EarlierChange,
@@ -117,6 +121,7 @@ struct Draft {
     hash: Hash,
     preview: Preview,
     reuses_an_index: bool,
+    may_stop_leavers: bool,
     /// The first from each member, and ours once we have signed. One that has proved forged leaves a gap.
     approvals: BTreeMap<ValidatorId, Option<VoteSignature>>,
     has_news: bool,
@@ -151,12 +156,24 @@ pub(super) struct Intents {
 }
 
 impl Matter {
-    fn new(cx: &Context, height: Height, intent: Arc<Intent>, origin: Origin) -> Self {
-        let draft = intent.proposal(&cx.chain, height).map(|(proposal, preview)| {
+    fn new(cx: &Context, height: Height, intent: Arc<Intent>, origin: Origin, is_withheld: bool) -> Self {
+        let draft = intent.proposal(&cx.chain, height).and_then(|(proposal, preview)| {
+            if is_withheld && origin != Origin::Peers && preview.is_upgrade(&cx.chain) {
+                return Err(IntentError::Withheld);
+            }
             let mut given = preview.coming.ids().filter(|&id| !preview.present.contains(id));
             let reuses_an_index = given.any(|id| cx.chain.epochs().any(|it| it.committee.contains(id)));
             let hash = proposal.hash(&cx.chain.id());
-            Draft { proposal, hash, preview, reuses_an_index, approvals: BTreeMap::new(), has_news: false }
+            let (may_stop_leavers, approvals) = (preview.may_stop_leavers(&cx.chain), BTreeMap::new());
+            Ok(Draft {
+                proposal,
+                hash,
+                preview,
+                reuses_an_index,
+                may_stop_leavers,
+                approvals,
+                has_news: false,
+            })
         });
         let stage = match draft.as_ref().err().cloned() {
             None => IntentStage::Gathering,
@@ -267,7 +284,7 @@ impl Intents {
     pub(super) fn on_changes(&mut self, cx: &Context, id: Hash, changes: Vec<Change>) {
         if self.lacks(&id) {
             let intent = Arc::new(Intent::of_changes(&cx.chain, changes));
-            let mut matter = Matter::new(cx, self.reviewed_height, intent, Origin::Peers);
+            let mut matter = Matter::new(cx, self.reviewed_height, intent, Origin::Peers, false);
             matter.standing.id = id;
             self.matters.insert(id, matter);
             self.next_review = cx.now;
@@ -328,7 +345,7 @@ impl Intents {
             .chain(upgrade.map(|it| (it, Origin::Build)))
             .chain(self.wishes.intents.iter().map(|it| (it.clone(), Origin::Operator)));
         for (intent, origin) in all {
-            let matter = Matter::new(cx, height, Arc::new(intent), origin);
+            let matter = Matter::new(cx, height, Arc::new(intent), origin, self.wishes.withholds_upgrade);
             if matter.draft.is_some() || !self.matters.contains_key(&matter.standing.id) {
                 self.matters.insert(matter.standing.id, matter);
             }
@@ -374,7 +391,7 @@ impl Intents {
             let present = stake_of(&committee, members.iter().copied());
             standing.present.0 = present;
             standing.missing = committee.ids().filter(|id| !members.contains(id)).collect();
-            let Some(Draft { preview, reuses_an_index, .. }) = draft else { continue };
+            let Some(Draft { preview, reuses_an_index, may_stop_leavers, .. }) = draft else { continue };
             let coming = stake_of(&preview.coming, members.iter().copied());
             standing.coming.0 = coming;
             // Whoever lacks a protocol stops, and the present committee has yet to reach the boundary.
@@ -383,7 +400,12 @@ impl Intents {
             let is_enough =
                 committee.reaches(present, needed) && preview.coming.reaches(coming, quorum::ONE_ROUND);
             let grace = match *origin == Origin::Build && is_enough {
-                true => self.readiness.grace(passed, standing.missing.is_empty(), rules.activation_delay()),
+                // Until then the members who vote are not those who are counted.
+                true => self.readiness.grace(
+                    passed.filter(|_| is_settled),
+                    standing.missing.is_empty(),
+                    rules.activation_delay(),
+                ),
                 false => 0,
             };
             let needs_history = preview.rules.commits_to_history() && !rules.commits_to_history();
@@ -394,6 +416,7 @@ impl Intents {
                     IntentStage::History
                 }
                 () if *reuses_an_index && self.wishes.needs_leavers => IntentStage::HandOver,
+                () if *may_stop_leavers && self.wishes.is_handing_over => IntentStage::HandOver,
                 () if !is_settled => IntentStage::EarlierChange,
                 () => IntentStage::Signing,
             };

@@ -11,7 +11,7 @@ use crate::payout::proxy;
 
 impl Chain {
     /// Gives the intent's id.
-    fn intend(&self, id: u16, what: &str) -> String {
+    pub(super) fn intend(&self, id: u16, what: &str) -> String {
         self.folder.json(&Self::on(id, &format!("intend {what} --yes")))["id"].as_str().unwrap().to_owned()
     }
 
@@ -27,7 +27,7 @@ impl Chain {
     }
 
     #[track_caller]
-    fn misses(&self, id: u16, intent: &str, missing: &[u16]) {
+    pub(super) fn misses(&self, id: u16, intent: &str, missing: &[u16]) {
         eventually("who is missing", || self.intent(id, intent)["missing"] == Value::from(missing));
     }
 
@@ -122,6 +122,7 @@ fn a_chain_takes_the_latest_protocol_by_itself_but_not_while_a_quarter_withholds
     assert_eq!((&upgrade["gist"], &upgrade["own"]), (&"set protocol 3".into(), &false.into()));
     let withdrawal = format!("withdraw {}", upgrade["id"].as_str().unwrap());
     chain.folder.fails(&Chain::on(0, &withdrawal), &["withhold_upgrade"]);
+    chain.folder.fails(&Chain::on(3, "intend --protocol 3 --yes"), &["withhold_upgrade"]);
     chain.intend(0, "--protocol 3");
     assert!(chain.folder.ok(&Chain::on(0, &withdrawal)).contains("still counts as ready"));
     eventually("more than the grace", || chain.height(0) > Some(height + 64));

@@ -12,6 +12,7 @@ mod operators;
 mod readers;
 mod refusals;
 mod renewal;
+mod restrictions;
 mod retired;
 mod slots;
 mod succession;

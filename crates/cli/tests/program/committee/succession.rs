@@ -12,25 +12,25 @@ use crate::chain::Chain;
 use crate::common::eventually;
 
 /// The last two are to be lost.
-const STAKES: [u64; 4] = [30, 25, 25, 20];
+pub(super) const STAKES: [u64; 4] = [30, 25, 25, 20];
 const BOTH: &str = "succeed 0.testament 1.testament";
 
 impl Chain {
-    fn give_testaments(&mut self) {
+    pub(super) fn give_testaments(&mut self) {
         self.kill(2..4);
         self.kill(0..2);
         (0..2).for_each(|id| drop(self.folder.ok(&Self::on(id, &format!("testament {id}.testament")))));
     }
 
     /// Gives the succession's hash, once the survivors vote in its epoch.
-    fn succeed(&mut self) -> String {
+    pub(super) fn succeed(&mut self) -> String {
         let hash = self.take_succession();
         self.start(0..2);
         self.votes_in(1, 0..2);
         hash
     }
 
-    fn take_succession(&self) -> String {
+    pub(super) fn take_succession(&self) -> String {
         let plans = [0, 1].map(|id| self.folder.json(&Self::on(id, BOTH)));
         assert_eq!((&plans[0], &plans[0]["removed"]), (&plans[1], &serde_json::json!(["v2", "v3"])));
         let hash = plans[0]["hash"].as_str().unwrap().to_owned();
@@ -282,4 +282,58 @@ fn a_huge_file_among_the_testaments_is_refused_unread() {
     let chain = Chain::prepare(1);
     std::fs::File::create(chain.folder.path("huge")).unwrap().set_len(65 << 20).unwrap();
     chain.folder.fails(&Chain::on(0, "succeed huge"), &["over 64 MB", "a testament"]);
+}
+
+#[test]
+fn an_export_writes_nothing_to_its_folder_and_takes_a_damaged_one_only_when_told() {
+    let mut chain = Chain::launched(1);
+    chain.goes_on();
+    chain.kill(0..1);
+    chain.each(0..1, "truncate -s -2000 v#/data/log/*");
+    chain.back_up(0..1);
+    chain.folder.fails(&Chain::on(0, "export out.csv"), &["damaged", "--older-state"]);
+    assert!(!chain.folder.path("out.csv").exists());
+    assert!(chain.folder.json(&Chain::on(0, "export out.csv --older-state"))["damage"].is_string());
+    chain.each(0..1, "diff -r v#/data copy#");
+}
+
+impl Chain {
+    /// Stops all between the announcement of a change and its boundary.
+    fn stall_in_a_change(&mut self) {
+        self.propose("--stake v1=26", self.all());
+        self.enact();
+        let height = self.all().filter_map(|id| self.height(id)).max().unwrap();
+        eventually("all have logged it", || self.all().all(|id| self.height(id) > Some(height + 2)));
+        self.kill(self.all());
+    }
+}
+
+#[test]
+fn in_a_stall_during_a_change_no_epoch_is_closed_and_an_exports_proof_can_be_checked() {
+    let mut chain = Chain::prepare_with(&STAKES, 0, "--replay-window 64");
+    chain.launch();
+    chain.propose("--stake v0=31", chain.all());
+    chain.enact();
+    chain.votes_in(1, chain.all());
+    chain.stall_in_a_change();
+    chain.folder.fails(&Chain::on(0, "testament 0.testament"), &["during a change", "nothing was closed"]);
+    chain.folder.ok(&Chain::on(0, "export out.csv --proof proof.json"));
+    chain.folder.ok("verify proof.json --kind block --epochs proof.json.epochs");
+    chain.start(chain.all());
+    chain.goes_on();
+}
+
+mod known_issues {
+    use super::*;
+
+    #[test]
+    #[should_panic(expected = "it refuses a succession")]
+    fn survivors_take_over_a_chain_that_has_stopped_during_a_change() {
+        let mut chain = Chain::prepare_with(&STAKES, 0, "");
+        chain.launch();
+        chain.stall_in_a_change();
+        let steps = [(0, "testament 0.testament"), (1, "testament 1.testament"), (0, BOTH)];
+        let passes = |(id, command)| chain.folder.run(&Chain::on(id, command)).status.success();
+        assert!(steps.into_iter().all(passes), "it refuses a succession");
+    }
 }

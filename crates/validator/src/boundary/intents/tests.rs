@@ -254,7 +254,9 @@ fn an_intent_has_not_ended_while_its_last_approvals_hold_or_its_epoch_may_yet_be
     let stage = Stage::new(4);
     let has_ended = |intent: &Intent, height| {
         is_ended(
-            &Matter::new(&stage.bench.cx, height, intent.clone().into(), Origin::Operator).standing.stage,
+            &Matter::new(&stage.bench.cx, height, intent.clone().into(), Origin::Operator, false)
+                .standing
+                .stage,
         )
     };
     let intent = Intent { until: 1_100, ..stage.intent(limit(1_000)) };
@@ -282,4 +284,35 @@ fn what_a_fifth_of_the_stake_still_intends_is_not_shown_as_ended() {
     let shown = Vec::from_iter(shown.iter().map(|it| (it.is_ours, is_ended(&it.stage), it.present.0)));
     assert_eq!(shown, [(false, false, 7); 2]);
     assert!(!stage.has_signed() && stage.run(1).words.is_empty());
+}
+
+#[test]
+fn a_validator_that_withholds_the_upgrade_neither_says_nor_signs_an_intent_that_brings_it() {
+    for (protocol, withholds_upgrade, signs) in [(3, false, true), (3, true, false), (2, true, true)] {
+        let mut stage = Stage::new(5);
+        let intent = stage.intent([limit(999), vec![Change::Set(Parameter::Protocol(protocol))]].concat());
+        let id = intent.id();
+        stage.intents.on_wishes(Wishes { intents: [intent].into(), withholds_upgrade, ..Wishes::default() });
+        stage.hear(1..5, &[id], true);
+        let is_said = stage.run(2).words.iter().any(|(_, said)| said.contains(&id));
+        assert_eq!((is_said, stage.has_signed()), (signs, signs));
+    }
+}
+
+#[test]
+fn an_upgrade_waits_while_leavers_hand_over_and_for_nothing_else_that_does() {
+    for (stake, is_handing_over, expected) in [
+        (0, true, IntentStage::HandOver),
+        (0, false, IntentStage::EarlierChange),
+        (2, true, IntentStage::EarlierChange),
+    ] {
+        let mut stage = Stage::new(6);
+        stage.bench.test.change(vec![Change::SetStake { member: 5, stake }]);
+        let intent = Intent::upgrade(&stage.bench.test.chain).unwrap();
+        let id = intent.id();
+        stage.intents.on_wishes(Wishes { intents: [intent].into(), is_handing_over, ..Wishes::default() });
+        stage.run(1);
+        stage.hear(1..6, &[id], true);
+        assert_eq!(stage.stage(), expected);
+    }
 }
