@@ -7,6 +7,7 @@ use anyhow::{Context, Result, ensure};
 use tidewater_chain::{Address, Payment};
 use tidewater_client::{Client, message_to_sign};
 
+use crate::failure::Failure;
 use crate::output::{Output, print};
 use crate::signals::interruption;
 use crate::transfer::{Delivery, once_caught_up};
@@ -44,7 +45,7 @@ impl Order {
         }
         let key = keys::account_key(self.key.as_deref().expect("it is required without --unsigned"))?;
         let order = client.sign_prepared(&key, self.prepare(out, &client, key.address(), thaws).await?);
-        self.delivery.deliver(out, &client, &order, interruption()?, Err).await
+        self.delivery.deliver(out, &client, &order, interruption()?, Err).await.map_err(Failure::unfinished)
     }
 
     async fn prepare(&self, out: Output, client: &Client, sender: Address, thaws: bool) -> Result<Payment> {

@@ -79,3 +79,17 @@ fn a_proposal_names_a_guardian_whose_freeze_outlasts_a_restart() {
     let genesis: serde_json::Value = serde_json::from_str(&folder.read("anew/genesis.json")).unwrap();
     assert_eq!(genesis["accounts"]["count"], 1);
 }
+
+#[test]
+fn an_order_that_takes_effect_never_gives_status_1() {
+    let (folder, port) = (Folder::new(), free_ports(2));
+    let [guard, thief] = ["guard", "thief"].map(|name| folder.account(name));
+    let (_devnet, _) = folder.devnet_with(1, port, &format!("--guardian {guard}"));
+    let api = format!("--api 127.0.0.1:{port}");
+    for (verb, is_frozen) in [("freeze", true), ("thaw", false)] {
+        let mut order = folder.command(&format!("{verb} {thief} --key guard.key {api}"));
+        let output = order.stdout(std::fs::File::create("/dev/full").unwrap()).output().unwrap();
+        assert_eq!(output.status.code(), Some(3), "{}", String::from_utf8_lossy(&output.stderr));
+        assert_eq!(folder.ok(&format!("balance {thief} {api}")).ends_with(", frozen"), is_frozen);
+    }
+}
