@@ -6,7 +6,9 @@ use std::io::{self, Read, Write};
 use std::os::unix::fs::OpenOptionsExt;
 use std::path::{Path, PathBuf};
 
-use rustix::fs::{AtFlags, CWD, linkat};
+use rustix::fs::{AtFlags, CWD, RenameFlags, linkat, renameat_with};
+use rustix::io::Errno;
+use tidewater_lock::Locked;
 
 use crate::ValidatorKey;
 
@@ -72,7 +74,7 @@ pub fn unreadable(error: io::Error, file: impl std::fmt::Display, advice: &str) 
 /// Writes a new file durably, with the permissions `mode` less the umask.
 ///
 /// It never replaces a file, which might be a key or somebody's only proof of payment. And the file appears only once it is
-/// whole, for a part of it would stand in the way of the next attempt. That takes a file system with hard links.
+/// whole, for a part of it would stand in the way of the next attempt.
 pub fn create(path: &Path, bytes: &[u8], mode: u32) -> io::Result<()> {
     create_with(path, |file| file.write_all(bytes), mode)
 }
@@ -93,21 +95,34 @@ fn create_by(
     mode: u32,
 ) -> io::Result<()> {
     let fill = |mut file: &File| write(&mut file).and_then(|()| file.sync_all());
-    let write = |path: &Path| {
-        let file = File::options().write(true).create_new(true).mode(mode).open(path)?;
-        fill(&file).inspect_err(|_| drop(fs::remove_file(path)))
-    };
-    // Some file systems have no links. If the name is taken, the second way fails too.
-    let publish = |draft: &Path| link(draft).or_else(|_| write(path));
     if let Some((file, draft)) = unnamed_file(folder_of(path), mode) {
-        fill(&file).and_then(|()| publish(&draft))?;
-    } else {
-        let draft = folder_of(path).join(format!(".draft-{:016x}", rand::random::<u64>()));
-        let created = write(&draft).and_then(|()| publish(&draft));
-        let _ = fs::remove_file(draft);
-        created?;
+        fill(&file)?;
+        match link(&draft) {
+            Ok(()) => return sync(path),
+            Err(error) if error.kind() == io::ErrorKind::AlreadyExists => return Err(error),
+            Err(_) => {}
+        }
     }
-    sync(path)
+    let draft = folder_of(path).join(format!(".draft-{:016x}", rand::random::<u64>()));
+    let file = File::options().write(true).create_new(true).mode(mode).open(&draft)?;
+    // Some file systems have no links. If the name is taken, the second way fails too.
+    let created = fill(&file).and_then(|()| link(&draft).or_else(|_| rename_to_new(&draft, path)));
+    let _ = fs::remove_file(draft);
+    created.and_then(|()| sync(path))
+}
+
+/// Renames a file, unless the new name is taken.
+fn rename_to_new(draft: &Path, path: &Path) -> io::Result<()> {
+    match renameat_with(CWD, draft, CWD, path, RenameFlags::NOREPLACE) {
+        Err(Errno::INVAL | Errno::NOSYS | Errno::NOTSUP) => {}
+        outcome => return Ok(outcome?),
+    }
+    // Some cannot do that in one step either, so those who create files in this folder take turns.
+    let _turn = Locked::wait(File::create(folder_of(path).join(".tidewater-lock"))?)?;
+    match path.symlink_metadata() {
+        Err(error) if error.kind() == io::ErrorKind::NotFound => fs::rename(draft, path),
+        found => found.and(Err(Errno::EXIST.into())),
+    }
 }
 
 /// A file that vanishes with the process, so that a kill leaves no draft of a secret, and a path by which to link it.
@@ -187,6 +202,18 @@ mod tests {
         create_by(as_fat_does, &path, |file| file.write_all(b"another"), 0o666).unwrap_err();
         assert_eq!(fs::read(&path).unwrap(), b"first");
         assert_eq!(fs::read_dir(dir.path()).unwrap().count(), 1);
+    }
+
+    #[test]
+    fn without_hard_links_a_file_does_not_appear_while_it_is_written() {
+        let dir = tempfile::tempdir().unwrap();
+        let path = dir.path().join("blocks");
+        let write = |file: &mut dyn Write| {
+            assert!(!path.exists(), "a kill would leave it cut");
+            file.write_all(b"whole")
+        };
+        create_by(|_| Err(io::ErrorKind::PermissionDenied.into()), &path, write, 0o666).unwrap();
+        assert_eq!(fs::read(&path).unwrap(), b"whole");
     }
 
     #[test]
