@@ -92,7 +92,7 @@ impl AwaitRestart {
             if obstacle == FOR_ITS_TURN && next_turn < slot && status.boundary_height.is_none() {
                 let left = limit.saturating_sub(Duration::from_secs(began.elapsed().as_secs())).min(HORIZON);
                 let mut ahead = slot..=slot + epoch.rules.slots_in(left);
-                next_turn = ahead.find(|&it| is_turn(&epoch.committee, me, it, away)).with_context(|| {
+                next_turn = ahead.find(|&it| is_turn(&epoch.committee, &[], me, it, away)).with_context(|| {
                     format!(
                         "it has no turn in the next {}, for it leads too often to be away for {away} slots. Give a shorter \
                          --downtime or a longer --timeout, or restart it now, at the cost of a few slots",
@@ -134,13 +134,14 @@ impl AwaitRestart {
         } else if !status.silent.is_empty() && !committee.reaches(others, self.least_heard) {
             Some(format!("until {}% of the stake is heard besides it (--least-heard)", self.least_heard))
         } else {
-            (!is_turn(committee, me, status.finalized_slot, away)).then(|| FOR_ITS_TURN.into())
+            (!is_turn(committee, &status.silent, me, status.finalized_slot, away))
+                .then(|| FOR_ITS_TURN.into())
         })
     }
 }
 
-/// Whether `me` may go when `slot` is the last that is final.
-fn is_turn(committee: &Committee, me: ValidatorId, slot: Slot, away: u64) -> bool {
+/// Whether `me` may go when `slot` is the last that is final. The slots of `silent` leaders are skipped ahead, and take no time.
+fn is_turn(committee: &Committee, silent: &[ValidatorId], me: ValidatorId, slot: Slot, away: u64) -> bool {
     let before: u128 =
         committee.ids().take_while(|&id| id != me).map(|id| u128::from(committee.stake(id))).sum();
     let cycle = CYCLE.0 * away / CYCLE.1;
@@ -148,7 +149,11 @@ fn is_turn(committee: &Committee, me: ValidatorId, slot: Slot, away: u64) -> boo
     // Its last block is final, so nobody needs its pieces any more.
     let has_just_led = committee.leader(slot.saturating_sub(SLOTS_PER_WINDOW - 1)) == me;
     (has_just_led || Window::of(slot).0 % cycle == place)
-        && (slot + 1..=slot + away).all(|slot| committee.leader(slot) != me)
+        && (slot + 1..)
+            .map(|slot| committee.leader(slot))
+            .filter(|leader| *leader == me || !silent.contains(leader))
+            .take(away as usize)
+            .all(|leader| leader != me)
 }
 
 #[test]
@@ -159,8 +164,9 @@ fn every_validator_gets_turns_in_which_it_leads_nothing_and_few_have_one_at_once
         let (committee, mut have_gone) = (test.chain.genesis_committee(), std::collections::BTreeSet::new());
         // An hour, looked at once in each window.
         for slot in (0..2_250).map(|window| Window(window).last()) {
-            let going =
-                committee.ids().filter(|id| !have_gone.contains(id) && is_turn(committee, *id, slot, 52));
+            let going = committee
+                .ids()
+                .filter(|id| !have_gone.contains(id) && is_turn(committee, &[], *id, slot, 52));
             let going = Vec::from_iter(going);
             assert!((slot + 1..=slot + 52).all(|slot| !going.contains(&committee.leader(slot))));
             assert!(!committee.exceeds(going.iter().map(|&id| committee.stake(id)).sum(), most_percent));
@@ -179,7 +185,7 @@ fn few_are_away_at_once_though_restarts_are_slow_and_nobody_notices_a_silence() 
     for away in [52, 190, 340] {
         let mut back_at = std::collections::BTreeMap::new();
         for slot in (0..250).map(|window| Window(window).last()) {
-            for id in committee.ids().filter(|&id| is_turn(committee, id, slot, away)) {
+            for id in committee.ids().filter(|&id| is_turn(committee, &[], id, slot, away)) {
                 back_at.entry(id).or_insert(slot + away);
             }
             let gone = back_at.iter().filter(|it| *it.1 > slot).map(|it| committee.stake(*it.0)).sum();
@@ -189,5 +195,17 @@ fn few_are_away_at_once_though_restarts_are_slow_and_nobody_notices_a_silence() 
                 percent(gone, committee.total())
             );
         }
+    }
+}
+
+#[test]
+fn the_slots_of_silent_leaders_do_not_count_towards_the_downtime() {
+    let test = tidewater_chain::testing::TestChain::new(&[1; 25]);
+    let (committee, silent) = (test.chain.genesis_committee(), [1, 2, 3]);
+    let turns = Vec::from_iter((0..40_000).filter(|&slot| is_turn(committee, &silent, 0, slot, 190)));
+    assert!(!turns.is_empty());
+    for slot in turns {
+        let before_ours = (slot + 1..).map(|it| committee.leader(it)).take_while(|&leader| leader != 0);
+        assert!(before_ours.filter(|leader| !silent.contains(leader)).count() >= 190, "slot {slot}");
     }
 }
