@@ -46,7 +46,7 @@ impl Run {
     async fn audit(&self, expires: Height) -> Result<bool> {
         let is_open = |&place: &usize| {
             let state = self.journal.borrow().states()[place];
-            self.searched.get() < expires && !matches!(state, State::Expired(proven) if proven >= expires)
+            self.searched.get() < expires && state != State::Expired(expires)
         };
         let prove = async |place: usize| {
             let own = self.signer.sign(self.plan.payment(place, &self.rows[place], expires));

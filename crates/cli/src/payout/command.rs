@@ -5,8 +5,8 @@ use std::time::Duration;
 
 use anyhow::{Context, Result, anyhow, bail, ensure};
 use serde_json::json;
-use tidewater_chain::AccountKey;
-use tidewater_client::{Client, Timing};
+use tidewater_chain::{AccountKey, Currency};
+use tidewater_client::{Client, Error, Timing};
 
 use super::equal_payments::Restored;
 use super::journal::{Journal, ROWS_NAME};
@@ -49,8 +49,8 @@ pub(crate) struct Payout {
     /// Make every check, and neither send nor write anything
     #[arg(long)]
     dry_run: bool,
-    /// Whether lines count as paid by equal payments that were made in another way since the payout began [default: a run
-    /// that goes on from a journal stops at one]
+    /// Whether lines count as paid by equal payments that were made in another way since the payout began [default: stop at
+    /// one]
     #[arg(long, value_name = "ANSWER")]
     restored: Option<Restored>,
     // Off by default, for two payouts could count one transfer. Turn it on when `pay` asks, if no other shared a line with this
@@ -83,42 +83,49 @@ impl Payout {
         self.journal.join("results.csv")
     }
 
-    /// The rows, and a client that waits so long for a batch.
-    async fn inputs(&self, out: Output) -> Result<(Vec<Row>, Client, Duration)> {
-        let client = self.connection.client()?;
-        let timing = Timing::of(client.chain());
+    /// The `client` with waits that suit its chain's rules, and how long it waits for a batch.
+    fn with_waits(&self, client: Client) -> (Client, Duration) {
+        let (chain, timing) = (client.chain(), Timing::of(client.chain()));
         // A transfer may live for a whole replay window.
-        let life = client.chain().slot_time()
-            * client.chain().replay_window().max(period_blocks(client.chain())) as u32;
+        let life = chain.slot_time() * chain.replay_window().max(period_blocks(chain)) as u32;
         let submit =
             self.timeout.map_or(timing.submit.max(life * 3 / 2), |it| Duration::from_secs(it.into()));
-        let client = client.with_timing(Timing { submit, ..timing });
-        let read = || table::read(&self.file, table::Kind::Payments, client.chain().currency(), out);
-        let rows = match read() {
-            // An epoch that is not known yet may name the currency.
-            Err(_) if client.chain().currency().is_none() && client.sync_epochs().await.is_ok() => read(),
-            rows => rows,
-        };
+        (client.with_timing(Timing { submit, ..timing }), submit)
+    }
+
+    fn rows(&self, currency: Option<Currency>, out: Output) -> Result<Vec<Row>> {
         let copy = self.journal.join(ROWS_NAME);
-        let rows = rows.map_err(|error| match copy.exists() && copy != self.file {
-            true => anyhow!(
-                "{error:#}\nTo finish the payout that has begun, give {} as the file.",
-                copy.display()
-            ),
-            false => error,
-        })?;
-        Ok((rows, client, submit))
+        table::read(&self.file, table::Kind::Payments, currency, out).map_err(|error| {
+            match copy.exists() && copy != self.file {
+                true => anyhow!(
+                    "{error:#}\nTo finish the payout that has begun, give {} as the file.",
+                    copy.display()
+                ),
+                false => error,
+            }
+        })
     }
 
     async fn pay(&self, out: Output, names_payout: bool) -> Result<()> {
         let seed = tidewater_node::read_seed(&self.key)?;
-        let (sender, (rows, client, patience)) =
-            (AccountKey::from_seed(&seed).address(), self.inputs(out).await?);
+        let (sender, client) = (AccountKey::from_seed(&seed).address(), self.connection.client()?);
+        // Without the chain's rules, a run only tells what is wrong with the file, or what the journal holds. A payout that has
+        // begun may go on in a stall, where no height is current.
+        let has_rules =
+            if names_payout { client.height().await } else { client.current_height().await }.map(drop);
+        let (currency, (client, patience)) = (client.chain().currency(), self.with_waits(client));
+        let rows = self.rows(currency, out).map_err(|error| match &has_rules {
+            Err(silence) if currency.is_none() => {
+                anyhow!("{error:#}\nNo node has said if the chain has a currency: {silence}")
+            }
+            _ => error,
+        })?;
         checks::check_rows(&rows, sender).map_err(|error| anyhow!("{}, {error}", self.file.display()))?;
         let order = Order::new(client.chain().id(), sender, &rows);
         let plan = if names_payout {
             self.named_plan(&client, order).await?
         } else {
+            has_rules.clone()?;
             new_plan(&client, order).await?
         };
         self.check_options(&plan, names_payout)?;
@@ -128,16 +135,18 @@ impl Payout {
             false => Journal::read(&self.journal, plan, rows.len()),
         }?;
         let is_left = |(row, state): (&Row, _)| row.reference.is_some() && !is_paid(state);
-        let resumes_references = is_resumed && rows.iter().zip(journal.states()).any(is_left);
+        let has_references = rows.iter().zip(journal.states()).any(is_left);
         let searched = match self.restored {
             _ if !names_payout => plan.begun,
             // Earlier runs may have looked only for the payout's own transfers.
             Some(Restored::Yes) if !plan.began_without_id() => plan.searched(client.chain()),
-            None if resumes_references => journal.searched_for_equals(client.chain()),
-            _ => journal.searched(client.chain()),
+            restored => {
+                journal.searched(restored.is_none() && has_references).max(plan.searched(client.chain()))
+            }
         };
         let run = Run {
-            resumes_references,
+            has_references,
+            is_resumed,
             bar: progress("Paying", rows.len() as u64),
             searched: searched.into(),
             journal: journal.into(),
@@ -146,6 +155,7 @@ impl Payout {
             claims_unmarked: self.claim_unmarked,
             has_warned: false.into(),
             knows_unpaid: false.into(),
+            has_paid_itself: false.into(),
             reasons: Default::default(),
             client,
             plan,
@@ -153,9 +163,10 @@ impl Payout {
             patience,
         };
         match (names_payout, self.dry_run) {
-            (true, false) => self.finish(out, &run).await,
+            (true, false) => self.finish(out, &run, has_rules).await,
             (true, true) => {
                 run.check_not_superseded()?;
+                has_rules?;
                 run.catch_up().await?;
                 self.rehearse(out, &run, None).await
             }
@@ -288,7 +299,7 @@ impl Payout {
         )
     }
 
-    async fn finish(&self, out: Output, run: &Run) -> Result<()> {
+    async fn finish(&self, out: Output, run: &Run, has_rules: Result<(), Error>) -> Result<()> {
         let (before, path) = (run.places(is_paid).len(), self.results_path());
         // A journal that was moved or copied is noted under its new name too.
         if matches!(notes::plan(&self.journal, &run.plan.order), Ok(None)) {
@@ -301,9 +312,12 @@ impl Payout {
         }
         let earlier_receipts = run.journal.borrow().check_receipts();
         let stop = interruption()?;
-        let ended = tokio::select! {
-            ended = run.pay_all() => ended,
-            _ = stop => Err(anyhow!("interrupted")),
+        let ended = match has_rules {
+            Err(silence) if before < run.rows.len() => Err(silence.into()),
+            _ => tokio::select! {
+                ended = run.pay_all() => ended,
+                _ = stop => Err(anyhow!("interrupted")),
+            },
         };
         run.bar.finish_and_clear();
         if ended.is_err() {

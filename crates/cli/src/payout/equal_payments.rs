@@ -72,15 +72,17 @@ impl Run {
 
     /// Whether a payment that was made in another way may stand for a row. Only whole blocks show those.
     pub(super) fn heeds_equal_payments(&self) -> bool {
-        let by_default = self.plan.began_without_id() || self.resumes_references;
+        let by_default = self.plan.began_without_id() || self.has_references;
         self.restored.map_or(by_default, |it| it == Restored::Yes)
     }
 
-    /// Looks for such payments before a transfer that can still take effect is sent again.
+    /// Looks for such payments before a transfer that can still take effect is sent again, and for the payout's own in any earlier
+    /// period that the journal does not record as searched.
     pub(super) async fn search_before_resending(&self) -> Result<()> {
         let expiry = |state: &State| if let State::Signed(expires) = *state { Some(expires) } else { None };
         let last = self.journal.borrow().states().iter().filter_map(expiry).max();
-        match last.filter(|_| self.heeds_equal_payments()) {
+        let is_covered = |last| self.periods().covers_earlier(self.searched.get(), last);
+        match last.filter(|&last| self.heeds_equal_payments() || !is_covered(last)) {
             Some(last) if last > self.client.height().await? => self.catch_up().await,
             _ => Ok(()),
         }
@@ -107,9 +109,12 @@ impl Run {
         let (state, begun) = (self.journal.borrow().states()[place], self.journal.borrow().begun());
         let expires = receipt.transfer.payment.last_height();
         // Two payouts of 0.2.0 that have signed the very same transfer each know it by its mark, and need no question.
-        let is_shared = self.plan.began_without_id()
-            && self.restored.is_none()
-            && [State::Signed(expires), State::Expired(expires)].contains(&state);
+        // Nor does a payout that began together with this one: a payment by hand since then expires later.
+        let is_shared = self.restored.is_none()
+            && match self.plan.began_without_id() {
+                true => [State::Signed(expires), State::Expired(expires)].contains(&state),
+                false => !self.is_resumed && receipt.transfer.payment.expires == self.plan.first_expiry,
+            };
         let advice = match mark {
             Mark::Own => return Ok(true),
             _ if receipt.block.header.height <= begun => return Ok(false),

@@ -29,10 +29,10 @@ impl Run {
         let account = self.client.balance_since(&self.plan.order.sender, 0).await?;
         let money = self.client.chain().money_at(account.height.saturating_add(1));
         let (balance, payment) = (account.balance, self.to_itself(0));
-        if Totals::new(balance, 1).admit(money, &payment, [balance; 2]).is_err() {
+        if account.frozen || Totals::new(balance, 1).admit(money, &payment, [balance; 2]).is_err() {
             note(
                 "warning: no line can be proven unpaid, for the nodes may be hiding later blocks. Name validators with \
-                 60% of the stake with --api, or give the sender enough for one transfer to itself",
+                 60% of the stake with --api, or let the sender pay itself, for which it needs a fee and must not be frozen",
             );
             return Ok(None);
         }
@@ -49,6 +49,7 @@ impl Run {
         let height = match challenge {
             Challenge::Barriers => self.client.attested_height().await?,
             Challenge::Transfer => {
+                self.has_paid_itself.set(true);
                 let transfer = self.signer.sign(self.to_itself(last + 1));
                 let margin = self.client.chain().slot_time() * self.periods().margin() as u32;
                 let receipt = timeout(margin, self.client.submit(&transfer)).await;

@@ -31,7 +31,7 @@ pub fn fuzz(bytes: &[u8], folder: &Path, chain: &Chain) -> bool {
     });
     let Ok(Some(plan)) = Journal::plan_in(folder, &order()) else { return false };
     let Ok(journal) = Journal::read(folder, plan, ROWS) else { return false };
-    assert!(journal.searched(chain) >= plan.searched(chain));
+    assert!(journal.searched(false) >= journal.searched(true) && plan.searched(chain) <= plan.begun);
     let is_any_paid = journal.states().iter().any(|it| matches!(it, State::Paid { .. }));
     assert_eq!(journal.check_receipts().is_err(), is_any_paid, "it has no receipts");
     true
@@ -43,7 +43,7 @@ pub fn seeds() -> Vec<Vec<u8>> {
     let paid = State::Paid { expires: 150, height: 9, step: 2, line: 1 };
     let changes =
         [vec![(0, State::Signed(150)), (3, State::Signed(150))], vec![(0, paid), (3, State::Expired(150))]];
-    let [signed, settled] = changes.map(|changes| encode(&Step { disowned: 0, changes, searched: 8 }));
+    let [signed, settled] = changes.map(|changes| encode(&Step { disowned: 0, changes, searched: Some(8) }));
     let plan = encode(&Plan::new(order(), id).expect("the id is this order's"));
     vec![id.to_string().into_bytes(), [plan, signed, settled].join(&SEPARATOR)]
 }

@@ -13,7 +13,7 @@ use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result, bail, ensure};
 use borsh::{BorshDeserialize, BorshSerialize};
-use tidewater_chain::{Chain, Hash, Height, Payment, Receipt, Reference};
+use tidewater_chain::{Hash, Height, Receipt};
 use tidewater_lock::Locked;
 
 use super::plan::{FORMAT, FORMAT_WITHOUT_ID, Order, Plan, encode};
@@ -29,7 +29,7 @@ pub(super) enum State {
     Unsigned,
     /// A transfer with this last height may have left.
     Signed(Height),
-    /// The row is proven to be unpaid up to that height, and that transfer cannot pay it.
+    /// The transfer with this last height is proven not to pay it. That says nothing of other periods.
     Expired(Height),
     /// Its receipt is on that line, from 1, of the receipts of that step.
     Paid {
@@ -46,14 +46,18 @@ pub(super) enum State {
 pub(super) struct Step {
     pub(super) disowned: Height,
     pub(super) changes: Vec<(u32, State)>,
-    #[borsh(deserialize_with = "height_if_any")]
-    pub(super) searched: Height,
+    #[borsh(deserialize_with = "recorded_height")]
+    pub(super) searched: Option<Height>,
 }
 
-/// The steps of release 0.2.0 end before this field.
-fn height_if_any(reader: &mut impl io::Read) -> io::Result<Height> {
+/// The steps of release 0.2.0 end before this field. Those of 0.3.0 and 0.4.0 have a bare height, which may build on a guess.
+fn recorded_height(reader: &mut impl io::Read) -> io::Result<Option<Height>> {
     let mut rest = Vec::new();
-    if reader.read_to_end(&mut rest)? == 0 { Ok(0) } else { borsh::from_slice(&rest) }
+    if [0, size_of::<Height>()].contains(&reader.read_to_end(&mut rest)?) {
+        Ok(None)
+    } else {
+        borsh::from_slice(&rest)
+    }
 }
 
 /// What becomes of a new step.
@@ -75,7 +79,7 @@ pub(super) struct Journal {
     /// Up to here, no payment that was made in another way stands for a row: whole blocks show none, or a user of release 0.2.0
     /// has said that they are other payouts'.
     disowned: Height,
-    /// How far a search has come.
+    /// Up to here, no block holds the payout's own transfer for a row that has no receipt.
     searched: Height,
     /// How many steps are on the disk.
     steps: u32,
@@ -212,30 +216,22 @@ impl Journal {
         self.plan.begun.max(self.disowned)
     }
 
-    /// The height up to which the runs that wrote these steps had searched the chain, for every row that is not paid.
-    pub(super) fn searched(&self, chain: &Chain) -> Height {
-        let expiry = |state: &State| match *state {
-            State::Unsigned => 0,
-            State::Signed(expires) | State::Expired(expires) => expires,
-            State::Paid { expires, .. } => {
-                let sender = self.plan.order.sender;
-                Payment { sender, receiver: sender, amount: 0, reference: Reference([0; 16]), expires }
-                    .last_height()
-            }
-        };
-        let latest = self.states.iter().map(expiry).max().unwrap_or_default();
-        let recorded = self.disowned.max(self.searched);
-        // The last period may have begun before the replay window that `chain` knows of.
-        let before_period = latest.saturating_sub(super::plan::period_blocks(chain));
-        before_period.min(chain.first_height_for(latest) - 1).max(self.plan.searched(chain)).max(recorded)
+    /// The height up to which the runs that wrote these steps have searched the chain, for every row that is not paid. With
+    /// `for_equals`, that is for payments which were made in another way too.
+    pub(super) fn searched(&self, for_equals: bool) -> Height {
+        // Every run of a payout without an id has had to answer for such payments.
+        if for_equals && !self.plan.began_without_id() {
+            self.disowned
+        } else {
+            self.disowned.max(self.searched)
+        }
     }
 
-    /// The same for payments that were made in another way too, which not every run looks for.
-    pub(super) fn searched_for_equals(&self, chain: &Chain) -> Height {
-        if self.plan.began_without_id() {
-            self.searched(chain)
-        } else {
-            self.plan.searched(chain).max(self.disowned)
+    /// Has the next step say that a search has come to `height`.
+    pub(super) fn note_search(&mut self, height: Height, for_equals: bool) {
+        self.searched = self.searched.max(height);
+        if for_equals && !self.plan.began_without_id() {
+            self.disowned = self.disowned.max(height);
         }
     }
 
@@ -246,18 +242,9 @@ impl Journal {
         self.record(places.iter().map(|&place| (place as u32, State::Signed(expires))).collect(), &[])
     }
 
-    /// Notes that no block up to `height` pays a row which has no receipt.
-    pub(super) fn save_search(&mut self, height: Height) -> Result<()> {
-        self.searched = self.searched.max(height);
+    /// Saves what [`Self::note_search`] was told.
+    pub(super) fn save_search(&mut self) -> Result<()> {
         self.record(Vec::new(), &[])
-    }
-
-    /// The same for a search that would have found a payment which was made in another way.
-    pub(super) fn save_search_for_equals(&mut self, height: Height) -> Result<()> {
-        if !self.plan.began_without_id() {
-            self.disowned = self.disowned.max(height);
-        }
-        self.save_search(height)
     }
 
     /// Notes proven outcomes, and saves the receipts.
@@ -273,13 +260,13 @@ impl Journal {
     }
 
     fn record(&mut self, changes: Vec<(u32, State)>, paid: &[(usize, Receipt)]) -> Result<()> {
-        let step = Step { disowned: self.disowned, changes, searched: self.searched };
+        let step = Step { disowned: self.disowned, changes, searched: Some(self.searched) };
         self.write_step(&step, paid)?;
         self.apply(&step)
     }
 
     fn apply(&mut self, step: &Step) -> Result<()> {
-        (self.disowned, self.searched) = (step.disowned, step.searched);
+        (self.disowned, self.searched) = (step.disowned, step.searched.unwrap_or_default());
         for &(place, state) in &step.changes {
             *self.states.get_mut(place as usize).context("the journal names a row that the file lacks")? =
                 state;
@@ -437,6 +424,20 @@ mod tests {
             fs::write(&path, whole).unwrap();
         }
         assert_eq!(read().unwrap(), [State::Signed(150), State::Expired(150)]);
+    }
+
+    #[test]
+    fn only_a_height_that_was_recorded_counts_as_searched() {
+        let folder = tempfile::tempdir().unwrap();
+        let searched = || Journal::read(folder.path(), plan(), 2).unwrap().searched(false);
+        let mut journal = open(folder.path());
+        // As release 0.4.0 wrote it, after a payment by hand with a long life.
+        let by_hand = State::Paid { expires: 9000, height: 40, step: 1, line: 1 };
+        journal.write_step(&(0_u64, vec![(0_u32, by_hand)], 8744_u64), &[]).unwrap();
+        assert_eq!(searched(), 0);
+        journal.note_search(150, false);
+        journal.sign(&[1], 406).unwrap();
+        assert_eq!(searched(), 150);
     }
 
     #[test]

@@ -67,8 +67,10 @@ struct Run {
     journal: RefCell<Journal>,
     /// The user's word on payments that were made in another way.
     restored: Option<Restored>,
-    /// Whether an earlier run has left rows with references to this one. Its user may have paid those by hand meanwhile.
-    resumes_references: bool,
+    /// Whether rows with references were left to this run. Its user may have paid those by hand since the id was made.
+    has_references: bool,
+    /// Whether this run has found a journal. One that has not may still follow another.
+    is_resumed: bool,
     /// Their word that no other payout has made the very transfers that this one would.
     claims_unmarked: bool,
     /// Whether such a transfer has been counted.
@@ -77,6 +79,8 @@ struct Run {
     searched: Cell<Height>,
     /// Whether nothing can pay the rows that the journal calls unpaid. That soon lapses, so only a run's last act sets it.
     knows_unpaid: Cell<bool>,
+    /// Whether it has sent a transfer to prove that.
+    has_paid_itself: Cell<bool>,
     /// How long to wait for the chain.
     patience: Duration,
     /// Why nodes declined rows, on their word.
@@ -118,7 +122,7 @@ impl Run {
         self.in_batches(&self.places(is_signed), async |batch| self.send(batch).await).await?;
         // Otherwise the present period needs no search: its transfers are the same in every run, and a receipt tells whose it is.
         if self.heeds_equal_payments() {
-            self.catch_up().await?;
+            self.catch_up_with_equals().await?;
         }
         if !self.places(is_free).is_empty() {
             notes::update(self.journal.borrow().folder(), &self.plan)?;
@@ -138,11 +142,16 @@ impl Run {
                         "{obstacle:#}\nWaiting until no transfer for the unpaid lines can still be on its way."
                     ));
                     let is_proven = self.prove_unpaid().await?;
+                    // What the sender lacks has grown by the fees of that proof.
+                    let renewed = match self.has_paid_itself.get() {
+                        true => self.check().await.ok().and_then(|(_, schedule)| schedule.err()),
+                        false => None,
+                    };
                     if self.places(is_free) != places {
                         continue;
                     }
                     self.knows_unpaid.set(is_proven);
-                    return Err(obstacle);
+                    return Err(self.obstacle(setbacks).or(renewed).unwrap_or(obstacle));
                 }
             };
             let expires = self.open_period().await?;
@@ -174,6 +183,12 @@ impl Run {
             if batch[0] != places[0] && self.periods().expiry_at(self.client.height().await?) > expires {
                 return Ok(());
             }
+            let searched = self.searched.get();
+            assert!(
+                self.periods().covers_earlier(searched, expires),
+                "an earlier period may have paid these rows"
+            );
+            self.journal.borrow_mut().note_search(searched, self.heeds_equal_payments());
             self.journal.borrow_mut().sign(batch, expires)?;
             self.send(batch).await
         };

@@ -65,6 +65,11 @@ impl Periods {
         (self.expiry_above(searched)..expires).step_by(self.length as usize).collect()
     }
 
+    /// Whether every period before the one that ends at `expires` lies at or below `searched`.
+    pub(super) fn covers_earlier(&self, searched: Height, expires: Height) -> bool {
+        self.expiry_above(searched) >= expires
+    }
+
     /// Whether the margin after a period's last block, dated `made`, cannot yet have passed.
     fn is_in_margin(&self, made: UnixMs, now: UnixMs, slot: Duration) -> bool {
         Duration::from_millis(now.abs_diff(made)) < slot * self.margin() as u32

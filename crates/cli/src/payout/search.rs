@@ -1,6 +1,7 @@
 //! A journal may be lost, or lack its last steps, and nothing in it shows that. The chain has what those steps paid.
 
 use std::collections::HashMap;
+use std::ops::RangeInclusive;
 use std::time::{Duration, Instant};
 
 use anyhow::{Result, bail};
@@ -11,7 +12,7 @@ use tidewater_client::{Blocks, Error, Fault, ProvenBlock};
 use tokio::time::sleep;
 
 use super::journal::State;
-use super::{Run, lacks_receipt};
+use super::{Run, is_paid, lacks_receipt};
 use crate::output::progress;
 
 /// How often every node is asked for a block that the chain has.
@@ -35,38 +36,64 @@ impl Run {
         self.search_through(self.client.current_height().await?).await
     }
 
+    /// Looks for payments that were made in another way, in every block so far.
+    pub(super) async fn catch_up_with_equals(&self) -> Result<()> {
+        if self.places(lacks_receipt).is_empty() {
+            return Ok(());
+        }
+        let (now, begun) = (self.client.current_height().await?, self.plan.begun);
+        if self.searched.get() < begun && self.periods().expiry_at(now) == self.plan.first_expiry {
+            // Earlier blocks can hold only the payout's own transfers, and those of the present period need no search.
+            return self.read_blocks(begun + 1..=now, |_| Ok(())).await;
+        }
+        self.search_through(now).await
+    }
+
     /// Looks for the rows without a receipt in whole blocks, which takes no node's word. It waits for `through`.
     pub(super) async fn search_through(&self, through: Height) -> Result<()> {
         if self.searched.get() >= through {
             return Ok(());
         }
-        let places = self.places(lacks_receipt);
-        let mut wanted = self.by_terms(places.iter().copied());
-        let expiry = |&place: &usize| match self.journal.borrow().states()[place] {
-            State::Expired(expires) => expires,
-            _ => 0,
-        };
         // A row has one transfer in each period, so the proof of its expiry spares the reading of that period.
-        let expired = places.iter().map(expiry).min().unwrap_or_default();
-        if expired > self.searched.get() && !self.heeds_equal_payments() {
-            self.searched.set(self.client.height().await?.clamp(self.searched.get(), expired));
+        let end = self.periods().expiry_in(self.searched.get() + 1);
+        let is_spared = |state: &State| is_paid(state) || *state == State::Expired(end);
+        if !self.heeds_equal_payments() && self.journal.borrow().states().iter().all(is_spared) {
+            self.searched.set(self.client.height().await?.clamp(self.searched.get(), end));
         }
-        let (first, unreferenced) = (self.searched.get() + 1, self.unreferenced());
-        let bar = progress("Searching the blocks", (through + 1).saturating_sub(first));
-        let (mut blocks, mut saved_at) = (self.client.blocks(first), Instant::now());
-        while self.searched.get() < through && !wanted.is_empty() {
-            let height = self.searched.get() + 1;
-            let block = self.next_block(&mut blocks, height).await?;
-            self.search_block(&block, &mut wanted)?;
-            unreferenced.iter().try_for_each(|rows| self.refuse_lookalikes(&block, rows))?;
+        let mut saved_at = Instant::now();
+        let advance = |height| {
             self.searched.set(height);
-            bar.inc(1);
             if saved_at.elapsed() >= SAVE_INTERVAL {
                 self.save_search()?;
                 saved_at = Instant::now();
             }
-        }
+            Ok(())
+        };
+        self.read_blocks(self.searched.get() + 1..=through, advance).await?;
         self.searched.set(self.searched.get().max(through));
+        Ok(())
+    }
+
+    /// Searches the blocks at these `heights` while any row lacks a receipt, and tells `on_searched` of each.
+    async fn read_blocks(
+        &self,
+        heights: RangeInclusive<Height>,
+        mut on_searched: impl FnMut(Height) -> Result<()>,
+    ) -> Result<()> {
+        let (mut wanted, unreferenced) =
+            (self.by_terms(self.places(lacks_receipt).into_iter()), self.unreferenced());
+        let bar = progress("Searching the blocks", (heights.end() + 1).saturating_sub(*heights.start()));
+        let mut blocks = self.client.blocks(*heights.start());
+        for height in heights {
+            if wanted.is_empty() {
+                break;
+            }
+            let block = self.next_block(&mut blocks, height).await?;
+            self.search_block(&block, &mut wanted)?;
+            unreferenced.iter().try_for_each(|rows| self.refuse_lookalikes(&block, rows))?;
+            on_searched(height)?;
+            bar.inc(1);
+        }
         Ok(())
     }
 
@@ -76,13 +103,12 @@ impl Run {
 
     /// Lets the next run go on from where this one has come.
     pub(super) fn save_search(&self) -> Result<()> {
-        let (mut journal, chain, height) =
-            (self.journal.borrow_mut(), self.client.chain(), self.searched.get());
-        match self.heeds_equal_payments() {
-            true if height > journal.searched_for_equals(chain) => journal.save_search_for_equals(height),
-            false if height > journal.searched(chain) => journal.save_search(height),
-            _ => Ok(()),
+        let (mut journal, for_equals) = (self.journal.borrow_mut(), self.heeds_equal_payments());
+        if self.searched.get() <= journal.searched(for_equals).max(self.plan.searched(self.client.chain())) {
+            return Ok(());
         }
+        journal.note_search(self.searched.get(), for_equals);
+        journal.save_search()
     }
 
     /// Settles the `wanted` rows for which `block` has this payout's own transfer, or one that may stand for it.

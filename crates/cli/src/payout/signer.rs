@@ -30,11 +30,11 @@ impl Signer {
         Self { chain_id: plan.order.chain_id, marked, plain: plan.began_without_id().then_some(key) }
     }
 
-    /// For a transfer that was `taken` in the period that ends at `expires`.
+    /// For a transfer that was `taken` in the period that ends at `expires`. The mark counts with any last height.
     pub(super) fn mark_of(&self, taken: &Transfer, expires: Height) -> Mark {
         let payment = Payment { expires, ..taken.payment };
         match &self.plain {
-            _ if taken.stands_for(&self.sign(payment)) => Mark::Own,
+            _ if taken.stands_for(&self.sign(taken.payment)) => Mark::Own,
             Some(key) if taken.stands_for(&key.sign(&self.chain_id, payment)) => Mark::Plain,
             _ => Mark::Other,
         }

@@ -4,6 +4,7 @@ use tidewater_chain::testing::account_key;
 use tidewater_chain::{AccountKey, Payment, Reference};
 
 use super::{AMOUNT, Rent, problem, proxy};
+use crate::common::eventually;
 
 impl Rent {
     fn pay_by_hand(&self, reference: &str) {
@@ -66,12 +67,25 @@ fn a_resumed_payout_stops_at_a_line_that_was_paid_by_hand() {
 }
 
 #[test]
+fn a_payout_without_its_journal_stops_at_a_line_that_was_paid_by_hand() {
+    let rent = Rent::with_reference();
+    rent.sign();
+    let later = rent.height() + 2;
+    eventually("blocks are made", || rent.height() > later);
+    rent.pay_by_hand("rent");
+    rent.pay("lost", 3, "paid in another way");
+    rent.outlast_transfers();
+    rent.pay("lost-later", 3, "paid in another way");
+    assert_eq!(rent.paid(), 1);
+}
+
+#[test]
 fn a_payment_by_hand_is_counted_though_an_earlier_run_has_searched_past_it() {
     let rent = Rent::with_reference();
     rent.command("j", &rent.api);
     rent.pay_by_hand("rent");
     rent.leave(0);
-    rent.pay("j", 3, "holds 0");
+    rent.pay("j --restored no", 3, "holds 0");
     rent.pay("j --restored yes", 0, "did not sign");
     assert_eq!((&*rent.outcome(), rent.paid()), ("paid", 1));
 }
@@ -82,7 +96,7 @@ fn a_resumed_payout_stops_at_a_payment_by_hand_that_an_earlier_run_has_searched_
     rent.command("j", &rent.api);
     rent.pay_by_hand("rent");
     rent.leave(0);
-    rent.pay("j", 3, "holds 0");
+    rent.pay("j --restored no", 3, "holds 0");
     rent.pay("j", 3, "paid in another way");
     assert_eq!((&*rent.outcome(), rent.paid()), ("undecided", 1));
 }

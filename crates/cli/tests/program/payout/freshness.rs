@@ -2,6 +2,7 @@
 
 use std::process::Command;
 
+use tidewater_chain::testing::account_key;
 use tidewater_chain::{SignedBarrier, Transfer, ValidatorKeys};
 use tidewater_node::ValidatorKey;
 
@@ -109,6 +110,18 @@ fn where_no_barrier_is_signed_a_line_ends_unpaid_once_the_sender_can_pay_itself(
     rent.pay_at(&follower, "j", 3, "60% of the stake");
     assert_eq!(rent.outcome(), "undecided");
     rent.pay("j", 3, "0 undecided and 1 unpaid");
+}
+
+#[test]
+fn the_sum_to_add_allows_for_the_fee_of_the_senders_payment_to_itself() {
+    let fees = format!("--fee 25 --max-fee 25 --fee-account {}", account_key(103).address());
+    let rent = Rent::with(64, &format!("--least-balance 1 {fees}"));
+    let (folder, follower) = (&rent.chain.folder, rent.unsigned(&rent.api));
+    rent.command("j", &follower);
+    rent.leave(AMOUNT / 2);
+    rent.pay_at(&follower, "j", 3, "will pay itself");
+    let (held, log) = (balance(folder, folder.ok("address shop.key"), &rent.api), folder.read("log"));
+    assert!(log.contains(&format!("holds {held}; add {}\nOf 1 lines", AMOUNT + 25 - held)), "{log}");
 }
 
 /// Its clock agrees with the period's last block, so only the signed height shows that a copy may have signed again.

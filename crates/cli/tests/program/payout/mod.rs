@@ -1,11 +1,13 @@
 //! `tidewater pay` pays each line once, whatever happens to it.
 
 mod by_hand;
+mod changed_rules;
 mod checks;
 mod files;
 mod freshness;
 mod identity;
 mod known_issues;
+mod mishaps;
 mod progress;
 mod stale_nodes;
 mod without_id;
@@ -118,13 +120,17 @@ fn each_line_is_paid_once_through_kills_damage_and_changed_inputs() {
     assert_eq!(balance(&folder, shop, &api), (LINES - 1) * AMOUNT);
     assert_eq!(balance(&folder, &alice, &api), before - LINES * AMOUNT);
 
-    // A second copy is kept out while the first waits for a node that says nothing.
-    let silent = TcpListener::bind("127.0.0.1:0").unwrap();
-    let waiting = pay
-        .replace("--journal journal", "--journal second")
-        .replace(&api, &silent.local_addr().unwrap().to_string());
+    // A second copy is kept out while the first waits for a node that says nothing of its transfers.
+    let silent = proxy(&api, |request| {
+        if request.starts_with("POST") || request.contains("transfers=true") || request.contains("/excerpts")
+        {
+            thread::sleep(Duration::from_secs(600));
+        }
+        None
+    });
+    let waiting = pay.replace("--journal journal", "--journal second").replace(&api, &silent);
     let _first = folder.spawn(&waiting, "log");
-    let _connection = silent.accept().unwrap();
+    eventually("the first has begun", || folder.path("second/000000.step").exists());
     folder.unfinished(&waiting, &["another `tidewater pay`"]);
 }
 
