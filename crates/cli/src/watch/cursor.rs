@@ -7,7 +7,7 @@ use std::path::{Path, PathBuf};
 use anyhow::{Context, Result, bail, ensure};
 use serde::{Deserialize, Serialize};
 use tidewater_api::Position;
-use tidewater_chain::Hash;
+use tidewater_chain::{Hash, UnixMs};
 use tidewater_lock::Locked;
 
 use crate::files;
@@ -42,6 +42,30 @@ impl Cursor {
             path.display()
         );
         Ok((Self { path: path.to_owned(), chain_id, _lock }, saved.map(|it| it.next)))
+    }
+
+    /// When the first run with this cursor was started, which may be `now`. That is kept until there is a position to save.
+    pub(super) fn first_start(&self, now: UnixMs) -> Result<UnixMs> {
+        let path = self.start_path();
+        if path.exists() {
+            return files::read_json(&path, "the time of a start");
+        }
+        files::replace(&path, now.to_string().as_bytes())
+            .with_context(|| format!("cannot write {}", path.display()))?;
+        Ok(now)
+    }
+
+    /// Comes once a position is saved.
+    pub(super) fn forget_start(&self) -> Result<()> {
+        let path = self.start_path();
+        match fs::remove_file(&path) {
+            Err(error) if error.kind() == io::ErrorKind::NotFound => Ok(()),
+            removed => removed.with_context(|| format!("cannot remove {}", path.display())),
+        }
+    }
+
+    fn start_path(&self) -> PathBuf {
+        self.path.with_added_extension("started")
     }
 
     pub(super) fn save(&self, next: Position) -> Result<()> {

@@ -2,6 +2,7 @@
 
 mod cursor;
 mod printed;
+mod start;
 
 use std::collections::HashSet;
 use std::num::NonZeroUsize;
@@ -9,7 +10,7 @@ use std::path::PathBuf;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
-use anyhow::{Context, Result, bail, ensure};
+use anyhow::{Context, Result, bail};
 use serde::Serialize;
 use tidewater_api::{Position, WatchPage, Watchlist};
 use tidewater_chain::{Address, Hash, Payee, Payment, Receipt, Reference, TransferId};
@@ -17,6 +18,7 @@ use tidewater_client::{Client, Error, Fault, Webhook, WebhookError, reference_te
 use tokio::sync::watch;
 
 use self::cursor::Cursor;
+use self::start::Start;
 use crate::connection::Connection;
 use crate::output::{self, Output};
 use crate::{dates, files, table};
@@ -41,7 +43,7 @@ pub(crate) struct Watch {
     /// Where to record how far it has come. If the file exists, it goes on from there
     #[arg(long, value_name = "FILE")]
     cursor: Option<PathBuf>,
-    /// Where to begin if no cursor has been saved: a block's height, or HEIGHT.INDEX [default: the next block]
+    /// Where to begin if no cursor has been saved: a block's height, or HEIGHT.INDEX [default: just before it was first started]
     #[arg(long, value_name = "POSITION")]
     from: Option<Position>,
     /// Post the payments here, each message again and again until it gets a status of 2xx
@@ -103,6 +105,7 @@ struct Courier {
 
 impl Watch {
     pub(crate) async fn run(self, out: Output) -> Result<()> {
+        let started = Start::now();
         let payees = table::read_addresses(&self.file, out)?;
         let list = Watchlist::new(payees.iter().map(|it| it.address).collect());
         let payees = payees.iter().any(|it| it.tag.is_some()).then(|| HashSet::from_iter(payees));
@@ -111,22 +114,20 @@ impl Watch {
         let opened = self.cursor.as_ref().map(|path| Cursor::open(path, client.chain().id())).transpose()?;
         let (cursor, saved) = opened.map_or((None, None), |(cursor, saved)| (Some(cursor), saved));
         let from = match saved {
-            Some(saved) => saved,
+            Some(saved) => start::check_saved(&client, saved, out).await.map(|()| saved)?,
             None => {
-                let next = 1 + match self.from {
-                    Some(_) => client.height().await?,
-                    None => client.height_when_asked().await?,
+                let from = match self.from {
+                    Some(from) => start::check_given(&client, from).await.map(|()| from)?,
+                    None => {
+                        let first = cursor.as_ref().map(|it| it.first_start(started.unix_ms)).transpose()?;
+                        start::position_at(&client, started.or_earlier(first), out).await
+                    }
                 };
-                let from = self.from.unwrap_or(Position::start_of(next));
-                ensure!(
-                    from.height <= next,
-                    "--from is a block's height, not a date, and the chain has come only to {}",
-                    next - 1
-                );
                 cursor.iter().try_for_each(|it| it.save(from))?;
                 from
             }
         };
+        cursor.iter().try_for_each(Cursor::forget_start)?;
         let count = list.summary().addresses;
         let addresses = if count == 1 { "address" } else { "addresses" };
         out.waiting(&format!("Watching {count} {addresses} from position {from}."));

@@ -1,7 +1,10 @@
 //! The back office: being told of payments, and finding one.
 
+use std::fs::File;
 use std::future::IntoFuture;
 use std::sync::Arc;
+use std::sync::atomic::AtomicBool;
+use std::sync::atomic::Ordering::SeqCst;
 
 use axum::body::Bytes;
 use axum::http::{HeaderMap, StatusCode};
@@ -10,6 +13,7 @@ use serde_json::Value;
 use tidewater_client::WebhookSecret;
 
 use crate::common::{Folder, Process, eventually, free_ports};
+use crate::payout::proxy;
 
 const SECRET: &str = "whsec_AAECAwQFBgcICQoLDA0ODxAREhMUFRYX";
 const PAYMENTS: usize = 40;
@@ -156,4 +160,49 @@ fn a_watch_misses_no_payment_while_it_waits_for_a_silent_follower() {
     std::thread::sleep(std::time::Duration::from_secs(2));
     folder.ok(&format!("transfer --key alice.key --to {shop} --amount 777 --api 127.0.0.1:{port}"));
     eventually("it is told", || folder.read("told").contains("777 from"));
+}
+
+#[test]
+fn a_first_watch_delivers_what_is_paid_before_any_follower_answers_though_it_is_killed_meanwhile() {
+    let (folder, port) = (Folder::new(), free_ports(2));
+    let (_devnet, _) = folder.devnet(1, port);
+    let (shop, follower) = (folder.account("shop"), format!("127.0.0.1:{}", port + 1));
+    folder.write("shops.csv", &shop);
+    eventually("the follower serves", || folder.run(&format!("status --api {follower}")).status.success());
+    let is_up = Arc::new(AtomicBool::new(false));
+    let answers = is_up.clone();
+    let late = proxy(&follower, move |_| (!answers.load(SeqCst)).then(|| (502, String::new())));
+    let watch = |cursor: &str| {
+        let mut watch = folder.command(&format!("watch shops.csv --cursor {cursor} --api {late}"));
+        let [told, log] =
+            ["told", "log"].map(|it| File::create(folder.path(&format!("{cursor}.{it}"))).unwrap());
+        Process(watch.stdout(told).stderr(log).spawn().unwrap())
+    };
+    let (_kept, killed) = (watch("kept"), watch("killed"));
+    eventually("both have asked in vain", || {
+        ["kept.log", "killed.log"].iter().all(|it| !folder.read(it).is_empty())
+    });
+    drop(killed);
+    for amount in [777, 888, 999] {
+        folder.ok(&format!("transfer --key alice.key --to {shop} --amount {amount} --api 127.0.0.1:{port}"));
+    }
+    is_up.store(true, SeqCst);
+    let _again = watch("killed");
+    for name in ["kept.told", "killed.told"] {
+        eventually("it is told", || folder.read(name).contains("999 from"));
+        assert!(folder.read(name).contains("777 from"), "{name}");
+    }
+    assert!(!folder.path("killed.started").exists());
+}
+
+#[test]
+fn a_cursor_that_is_ahead_of_the_chain_is_refused() {
+    let (folder, port) = (Folder::new(), free_ports(2));
+    let (_devnet, _) = folder.devnet(1, port);
+    folder.write("shops.csv", folder.account("shop"));
+    folder.write("cursor", serde_json::json!({ "chain_id": folder.chain_id(), "next": "1000000.0" }));
+    let mut watch =
+        folder.spawn(&format!("watch shops.csv --cursor cursor --api 127.0.0.1:{}", port + 1), "log");
+    eventually("it ends", || watch.0.try_wait().unwrap().is_some());
+    assert!(folder.read("log").contains("payments would be skipped"), "{}", folder.read("log"));
 }
