@@ -10,6 +10,7 @@ pub mod fuzz;
 mod header;
 mod records;
 mod reference;
+mod tag;
 #[cfg(test)]
 mod tests;
 

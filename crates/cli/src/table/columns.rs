@@ -10,8 +10,10 @@ use super::amount::{currency_in, is_currency, may_be_one_number, parse_amount};
 use super::header::Header;
 use super::records::{
     Record, check_comment, check_quotes, filled, has_cells_in_comment, is_comment, mentions_address, quoted,
+    unwrapped,
 };
 use super::reference::read_reference;
+use super::tag::TagColumns;
 
 /// A first name and a country, which differ from currencies only in their capitals.
 const NAMES: [&str; 2] = ["Aud", "KR"];
@@ -59,8 +61,7 @@ pub(super) struct Columns {
     /// A payout's results have this, and their unpaid rows may be paid anew.
     outcomes: Vec<usize>,
     currencies: Vec<usize>,
-    /// Exchanges on other chains give a tag beside the address.
-    tags: Vec<usize>,
+    tags: TagColumns,
     /// What is written above the rows, and may name a currency.
     titles: String,
     /// No column from here on has a name.
@@ -106,10 +107,10 @@ impl Columns {
     }
 
     fn under(header: Header, address: usize, amount: usize, kind: Kind) -> Result<Self> {
-        let (mut reference, mut outcomes, mut tags) = (None, Vec::new(), Vec::new());
+        let (mut reference, mut outcomes, mut tags) = (None, Vec::new(), TagColumns::default());
         if kind == Kind::Payments {
             (reference, outcomes) = (header.only(&REFERENCE)?, header.similar(&["outcome"]));
-            tags = header.similar(&["tag"]);
+            tags = TagColumns::under(&header);
             if let (None, Some(&at)) = (reference, header.similar(&REFERENCE).first()) {
                 bail!(
                     "line {}: the column {} may hold the payments' references; name it `reference` to send them, or else \
@@ -119,7 +120,7 @@ impl Columns {
                 );
             }
         }
-        let (currencies, named) = (header.similar(&["currency", "ccy"]), filled(&header.cells));
+        let (currencies, named) = (header.similar(&["currency", "currencies", "ccy"]), filled(&header.cells));
         Ok(Self {
             address,
             amount,
@@ -178,7 +179,7 @@ impl Columns {
             |it: Payee| (it.tag.is_none() || self.takes_tags).then_some(it).ok_or(BadAddress::Tagged);
         let payee = address.parse().and_then(is_allowed).with_context(|| quoted(address))?;
         // A spreadsheet also saves the rows that a filter hides.
-        for outcome in self.outcomes.iter().map(|&at| whole(at).trim()) {
+        for outcome in self.outcomes.iter().map(|&at| unwrapped(whole(at))) {
             ensure!(
                 !["paid", "undecided"].contains(&outcome.to_lowercase().as_str()),
                 "its outcome is `{outcome}`, so it could be paid twice; delete every row that is not `unpaid`"
@@ -218,14 +219,7 @@ impl Columns {
         self.check_currency(cells, amount.parse::<u64>().is_ok(), currency)?;
         reference.map(|it| payee.check_reference(it)).transpose()?;
         let carried = reference.map_or(payee.tag, |it| it.tag());
-        for cell in self.tags.iter().map(|&at| whole(at).trim()) {
-            ensure!(
-                cell.trim_start_matches('\'').parse().ok().is_none_or(|tag| carried == Some(tag)),
-                "{} may be a tag, which this payment would not carry; ask the receiver for the address with that tag, or \
-                 rename the column",
-                quoted(cell)
-            );
-        }
+        self.tags.check(cells, carried)?;
         Ok(Some(Row { line, address: payee.address, tag: payee.tag, amount: units, reference }))
     }
 
@@ -233,7 +227,7 @@ impl Columns {
     fn check_currency(&self, cells: &StringRecord, is_bare: bool, currency: Option<Currency>) -> Result<()> {
         let named_reference = self.reference.filter(|_| self.header.is_some());
         let is_doubtful = is_bare && currency.is_some();
-        let cells = cells.iter().map(str::trim).enumerate().filter(|&(at, cell)| {
+        let cells = cells.iter().map(unwrapped).enumerate().filter(|&(at, cell)| {
             match self.currencies.contains(&at) {
                 true => !cell.is_empty(),
                 false => {

@@ -5,6 +5,11 @@ use csv::StringRecord;
 
 use super::records::{filled, quoted};
 
+/// What may follow a name, within one word.
+const ENDINGS: [&str; 9] = ["", "s", "id", "no", "nr", "num", "number", "code", "value"];
+/// These only end like a name.
+const OTHER_WORDS: [&str; 4] = ["concurrency", "href", "pref", "preference"];
+
 #[derive(Clone)]
 pub(super) struct Header {
     pub(super) line: usize,
@@ -32,9 +37,13 @@ impl Header {
         Ok(found.first().copied())
     }
 
-    /// The columns that have one of `names` as a word of their heading.
+    /// The columns that have one of `names` as a word of their heading, or within one that was run together, as `destinationtagid`.
     pub(super) fn similar(&self, names: &[&str]) -> Vec<usize> {
-        self.columns(|heading| words(heading).split(' ').any(|word| names.contains(&word)))
+        let has_name = |word: &str| {
+            let mut stems = ENDINGS.iter().filter_map(|it| word.strip_suffix(it));
+            stems.any(|stem| !OTHER_WORDS.contains(&stem) && names.iter().any(|it| stem.ends_with(it)))
+        };
+        self.columns(|heading| words(heading).split(' ').any(has_name))
     }
 
     /// Tells which columns count, unless all do.

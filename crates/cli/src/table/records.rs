@@ -124,3 +124,8 @@ pub(super) fn quoted(cell: &str) -> String {
         None => format!("{cell:?}"),
     }
 }
+
+/// A cell without what a spreadsheet puts around text, as in `'42` and `="42"`.
+pub(super) fn unwrapped(cell: &str) -> &str {
+    cell.trim().trim_start_matches(['\'', '=']).trim_matches('"').trim()
+}

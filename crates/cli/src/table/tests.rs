@@ -207,6 +207,41 @@ fn no_column_of_tags_is_dropped_in_silence() {
 }
 
 #[test]
+fn a_tag_is_honoured_or_refused_however_a_spreadsheet_has_spelled_it() {
+    let tagged = |tag| tidewater_chain::Payee { address: account_key(1).address(), tag: Tag::new(tag) };
+    for heading in
+        ["tag", "destinationtag", "DESTINATIONTAG", "Tags", "TAGID", "dest_tag2", "memo", "Memo ID", "dt"]
+    {
+        for cell in ["4200", "4200.0", "4200,00", "4,200", "4.200", "4\u{a0}200", "'04200", "=\"4200\""] {
+            let table = |payee: &str| format!("address;{heading};amount\n{payee};{cell};5");
+            assert_refused(&table("@"), "may be a tag");
+            assert_refused(&table(&tagged(42).to_string()), "may be a tag");
+            assert_pays(&table(&tagged(4200).to_string()), 5, "");
+        }
+        for cell in ["1.23457E+11", "18446744073709551616", "#42", "４２"] {
+            assert_refused(&format!("address;{heading};amount\n@;{cell};5"), "may be a tag");
+        }
+    }
+    for cell in ["#N/A", "####", "DT 42", "tag:42", "2023-03-15"] {
+        assert_refused(&format!("address,tag,amount\n@,{cell},5"), "may be a tag");
+    }
+    assert_pays("address,tags,memo,dt,percentage,stage,amount\n@,Q1,rent 2027,2027-01-08,7,2,5", 5, "");
+}
+
+#[test]
+fn a_currency_is_seen_however_a_spreadsheet_has_spelled_it_or_its_heading() {
+    for heading in ["CURRENCYCODE", "payoutcurrency", "Currencies"] {
+        assert_refused(&format!("address,amount,{heading}\n@,12.00 EUR,TRY"), "this chain's is EUR");
+    }
+    for cell in ["'USD", "=\"USD\""] {
+        assert_refused(&format!("address,amount,asset\n@,1200,{cell}"), "this chain's is EUR");
+    }
+    assert_pays("address,amount,currency,preference\n@,12.00 EUR,'EUR,a", 1200, "");
+    assert_refused("address,amount,PAYMENTREFERENCE\n@,5,a", "name it `reference`");
+    assert_refused("address,amount,OUTCOMES\n@,5,'paid", "its outcome");
+}
+
+#[test]
 fn a_reference_that_a_spreadsheet_has_ruined_is_refused() {
     for cell in
         ["#N/A", "#DIV/0!", "#NV", "####", "2.02701E+11", "2,02701E+11", "1e+15", "=\"00123\"", " \"INV 1\""]
