@@ -161,20 +161,9 @@ pub fn run() -> ExitCode {
 }
 
 impl Command {
+    /// Whether it listens for signals from its start, and not through [`signals::interruption`].
     fn handles_signals(&self) -> bool {
-        use Command::{Devnet, Follow, Freeze, Pay, Run, Snapshot, Submit, Thaw, Transfer};
-        matches!(
-            self,
-            Devnet(_)
-                | Follow(_)
-                | Freeze(_)
-                | Pay(_)
-                | Run(_)
-                | Snapshot(_)
-                | Submit(_)
-                | Thaw(_)
-                | Transfer(_)
-        )
+        matches!(self, Self::Follow(_) | Self::Run(_) | Self::Snapshot(_))
     }
 
     fn run(self, out: Output) -> Result<ExitCode> {

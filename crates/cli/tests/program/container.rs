@@ -26,22 +26,40 @@ fn contained(chain: &Chain, namespaces: &str, arguments: &str) -> Option<Command
     Some(command)
 }
 
-#[test]
-fn watch_ends_on_either_signal_as_the_first_process() {
+/// Checks that either signal ends `command` as the first process, while it waits for a node's first answer.
+fn ends_on_either_signal(command: &str) {
     let chain = Chain::prepare(1);
-    chain.folder.write("list.csv", chain.folder.ok("address shop.key"));
+    let payee = chain.folder.account("payee");
+    chain.folder.write("list.csv", &payee);
+    chain.folder.write("lines.csv", format!("{payee},500"));
     for (with, status) in [(Signal::TERM, 143), (Signal::INT, 130)] {
         let silent = TcpListener::bind("127.0.0.1:0").unwrap();
-        let watch = format!("watch list.csv --from 1 --cursor cursor --api {}", silent.local_addr().unwrap());
-        let Some(mut command) = contained(&chain, "--pid --fork --kill-child", &watch) else { return };
+        let command = format!("{} --api {}", command.replace("PAYEE", &payee), silent.local_addr().unwrap());
+        let Some(mut command) = contained(&chain, "--pid --fork --kill-child", &command) else { return };
         let mut container = Process(command.spawn().unwrap());
         silent.set_nonblocking(true).unwrap();
-        eventually("it asks", || silent.accept().is_ok());
+        let mut asked = None;
+        eventually("it asks", || {
+            asked = silent.accept().ok();
+            asked.is_some()
+        });
         let child = fs::read_to_string(format!("/proc/{0}/task/{0}/children", container.0.id())).unwrap();
         signal(child.trim().parse().unwrap(), with);
         eventually("it ends", || container.0.try_wait().unwrap().is_some());
         assert_eq!(container.0.wait().unwrap().code(), Some(status));
     }
+}
+
+#[test]
+fn watch_ends_on_either_signal_as_the_first_process() {
+    ends_on_either_signal("watch list.csv --from 1 --cursor cursor");
+}
+
+#[test]
+fn a_command_that_has_yet_to_sign_ends_on_either_signal_as_the_first_process() {
+    ends_on_either_signal("transfer --key shop.key --to PAYEE --amount 500");
+    ends_on_either_signal("freeze PAYEE --key shop.key");
+    ends_on_either_signal("pay lines.csv --key shop.key --journal j --dry-run");
 }
 
 #[test]
