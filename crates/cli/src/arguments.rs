@@ -5,6 +5,7 @@ use std::ffi::OsStr;
 use std::ops::RangeInclusive;
 
 use anyhow::{Result, ensure};
+use clap::error::ContextValue;
 use clap::{ArgMatches, Command, Parser};
 use tidewater_chain::{Hash, Height, PaymentRequest};
 use tidewater_node::secrets;
@@ -17,7 +18,7 @@ pub(crate) fn parse<T: Parser>() -> T {
         suspect_values(&matches);
         T::from_arg_matches(&matches)
     });
-    parsed.unwrap_or_else(|error| refuse(&error))
+    parsed.unwrap_or_else(|error| refuse(error))
 }
 
 /// Reads `FIRST`, `FIRST-LAST`, or `FIRST-` for all from there on.
@@ -47,11 +48,13 @@ fn suspect_values(matches: &ArgMatches) {
 }
 
 /// Nothing says what a refused word was meant to be, so a URL without its scheme, or a part of one, is hidden too.
-fn refuse(error: &clap::Error) -> ! {
+fn refuse(mut error: clap::Error) -> ! {
     let is_ours = |name: &OsStr| name.as_encoded_bytes().starts_with(b"TIDEWATER_");
     let variables = env::vars_os().filter_map(|(name, value)| is_ours(&name).then_some(value));
+    let mut is_harmless = true;
     for word in env::args_os().skip(1).chain(variables) {
         let word = word.to_string_lossy();
+        is_harmless &= output::escape(&word) == word;
         let value = word.split_once('=').filter(|_| word.starts_with("--")).map_or(&*word, |(_, it)| it);
         secrets::suspect(value);
         for part in value.split(',').chain([value]) {
@@ -62,9 +65,16 @@ fn refuse(error: &clap::Error) -> ! {
         }
     }
     let message = error.render().to_string();
-    if !error.use_stderr() || secrets::hide(&message) == message {
+    if !error.use_stderr() || is_harmless && secrets::hide(&message) == message {
         error.exit();
     }
-    output::note(message.trim_end());
+    // A stranger may have chosen a word, as in a scanned code. It must not steer the terminal, or begin a line.
+    for (kind, value) in Vec::from_iter(error.context().map(|(kind, value)| (kind, value.clone()))) {
+        if let ContextValue::String(word) = value {
+            error.insert(kind, ContextValue::String(output::escape(&secrets::hide(&word))));
+        }
+    }
+    let message = secrets::hide(&error.render().to_string()).to_string();
+    output::note(&Vec::from_iter(message.trim_end().split('\n').map(output::escape)).join("\n"));
     std::process::exit(error.exit_code())
 }

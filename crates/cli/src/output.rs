@@ -70,11 +70,16 @@ pub(crate) fn ascii(json: &impl ToString) -> String {
 
 /// An error that may quote a stranger's file, made harmless: it cannot steer the terminal, or begin a line.
 pub(crate) fn escaped(error: impl Into<anyhow::Error>) -> anyhow::Error {
+    anyhow::Error::msg(escape(&format!("{:#}", error.into())))
+}
+
+/// The same for any text.
+pub(crate) fn escape(text: &str) -> String {
     let escape = |letter: char| match letter {
         ' '..='~' => letter.to_string(),
         _ => letter.escape_debug().to_string(),
     };
-    anyhow::Error::msg(format!("{:#}", error.into()).chars().map(escape).collect::<String>())
+    text.chars().map(escape).collect()
 }
 
 /// A parser's error, which may quote a stranger's file, or a key that was given in its place.

@@ -133,3 +133,19 @@ fn a_command_that_aborts_leaves_no_core_dump_for_a_key_to_be_in() {
     let status = reader.0.wait().unwrap();
     assert_eq!((status.signal(), status.core_dumped()), (Some(Signal::ABORT.as_raw()), false));
 }
+
+#[test]
+fn a_refused_argument_cannot_steer_a_terminal_or_begin_a_line() {
+    let folder = Folder::new();
+    let word = "x\u{1b}[2J\u{9b}8m\u{202e}\r\nPaid.";
+    for option in ["--request", "--to", "--amount", "--reference", "--timeout", "--api", "--till", "--"] {
+        let mut command = folder.command(&format!("transfer --key a.key {option}"));
+        let said =
+            String::from_utf8(command.arg(word).env("CLICOLOR_FORCE", "1").output().unwrap().stderr).unwrap();
+        let has_code = ["\u{1b}[2J", "\u{9b}", "\u{202e}", "\r", "\nPaid"].iter().any(|it| said.contains(it));
+        assert!(said.contains("error") && !has_code, "{option}: {said:?}");
+    }
+    let mut command = folder.command("transfer --key a.key --to");
+    let said = String::from_utf8(command.arg(format!("{HEX}\r")).output().unwrap().stderr).unwrap();
+    assert!(said.contains("error") && !said.contains(HEX), "{said:?}");
+}
