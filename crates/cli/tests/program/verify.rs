@@ -116,6 +116,7 @@ fn a_balance_proof_is_checked_offline() {
         );
         judge.refuses(&with(&printed, "", "balance", json!("999999")), "not the one proven");
         judge.refuses(&with(&printed, "", "height", json!(999_999)), "not the one proven");
+        judge.refuses(&with(&printed, "", "frozen", json!(true)), "`.frozen` is not proven");
         judge.refuses(&with(proof, "/page/accounts/0", "balance", json!("999999")), "page");
         judge.refuses(&with(proof, "/page", "owner", json!("me")), "`.page.owner` is not proven");
     }
