@@ -13,7 +13,7 @@ use crate::batch::Batch;
 use crate::calls::Call;
 use crate::chain::{Chain, SecretKey, parse_receipt};
 use crate::errors::{Unanswered, exception, invalid, of_renewal};
-use crate::request::{PaymentRequest, destination, from_one};
+use crate::request::{PaymentRequest, from_one, payee_and_reference};
 use crate::values::{self, Payment, Receipt, Transfer};
 
 fn failed(error: Error) -> PyErr {
@@ -66,6 +66,10 @@ impl Connection {
         self.0.with_nonce(payment.0).map(Payment).map_err(failed)
     }
 
+    fn with_nonce_if_allowed(&self, payment: &Payment) -> PyResult<Payment> {
+        self.0.with_nonce_if_allowed(payment.0).map(Payment).map_err(failed)
+    }
+
     fn prepare_order(&self, guardian: &str, account: &str, thaws: bool) -> PyResult<Call> {
         let (client, guardian, account) =
             (self.0.clone(), values::address(guardian)?, values::address(account)?);
@@ -88,10 +92,10 @@ impl Connection {
     }
 
     fn request(&self, receiver: &str, amount: i128, reference: Option<&str>) -> PyResult<Call> {
-        let (receiver, reference) = destination(receiver, reference)?;
+        let (receiver, reference) = payee_and_reference(receiver, reference)?;
         let (client, amount) = (self.0.clone(), from_one(amount, "an amount")?);
         Ok(Call::new(async move {
-            client.request(receiver, amount, reference).await.map(PaymentRequest).map_err(failed)
+            client.request_for(receiver, amount, reference).await.map(PaymentRequest).map_err(failed)
         }))
     }
 

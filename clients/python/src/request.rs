@@ -11,9 +11,15 @@ use crate::values::{self, Receipt, Recipe};
 
 /// The account of a `receiver` that may have a tag, and the reference that pays it.
 pub(crate) fn destination(receiver: &str, reference: Option<&str>) -> PyResult<(Address, Reference)> {
-    let payee: Payee = receiver.parse().map_err(invalid)?;
-    let chosen = reference.map(parse_reference).transpose().map_err(invalid)?;
+    let (payee, chosen) = payee_and_reference(receiver, reference)?;
     Ok((payee.address, reference_for(&payee, chosen).map_err(invalid)?))
+}
+
+pub(crate) fn payee_and_reference(
+    receiver: &str,
+    reference: Option<&str>,
+) -> PyResult<(Payee, Option<Reference>)> {
+    Ok((receiver.parse().map_err(invalid)?, reference.map(parse_reference).transpose().map_err(invalid)?))
 }
 
 pub(crate) fn from_one(number: i128, what: &str) -> PyResult<NonZeroU64> {

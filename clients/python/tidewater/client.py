@@ -83,14 +83,13 @@ class Client:
         return await self._sign_plainly(signer, _payment(signer, order, expires))
 
     async def _sign_new(self, signer: Key | Signer, order: Order, expiry: int) -> Transfer:
-        """Makes a transfer that differs from every other: by its signature with a `Key`, and else by a nonce."""
+        """Makes a transfer that differs from every other: by a random reference, or by a nonce beside a chosen one."""
         payment = _payment(signer, order, expiry)
         if order.reference is not None:
-            payment = self._connection.distinct(payment)
+            set_apart = self._connection.with_nonce_if_allowed if isinstance(signer, Key) else self._connection.with_nonce
+            payment = set_apart(self._connection.distinct(payment))
         if isinstance(signer, Key):
             return self._connection.sign_prepared(signer._secret, payment)
-        if order.reference is not None:
-            payment = self._connection.with_nonce(payment)
         return await self._sign_plainly(signer, payment)
 
     async def sign_freeze(self, guardian: Key | Signer, account: str) -> Transfer:
@@ -131,7 +130,7 @@ class Client:
         return await calls.start(self._connection.submit(transfer, False))
 
     async def request(self, order: Order) -> PaymentRequest:
-        """Asks for a payment, which can be made for about 77 s. Give each sale its own reference, or none."""
+        """Asks for a payment, which can be made for about 77 s. Each call makes another. A chosen reference needs protocol 3."""
         return await calls.start(self._connection.request(order.receiver, order.amount, order.reference))
 
     async def pay_request(self, signer: Key | Signer, request: PaymentRequest) -> Receipt:

@@ -13,6 +13,11 @@ const HEIGHT_BITS: u32 = 36;
 /// Every nonce is below this.
 pub const NONCES: u32 = 1 << (63 - HEIGHT_BITS);
 
+/// Whether `expires` has room for both.
+pub(crate) fn fits_beside(nonce: u32, last_height: Height) -> bool {
+    nonce < NONCES && last_height >> HEIGHT_BITS == 0
+}
+
 impl Payment {
     /// The last block height at which it may take effect.
     #[inline]
@@ -29,7 +34,7 @@ impl Payment {
     /// The same with this nonce, unless that or the last height is too large.
     pub fn with_nonce(self, nonce: u32) -> Option<Self> {
         let expires = HAS_NONCE | u64::from(nonce) << HEIGHT_BITS | self.last_height();
-        (nonce < NONCES && self.last_height() >> HEIGHT_BITS == 0).then_some(Self { expires, ..self })
+        fits_beside(nonce, self.last_height()).then_some(Self { expires, ..self })
     }
 }
 

@@ -4,10 +4,11 @@ use std::fmt;
 use std::num::NonZeroU64;
 use std::str::FromStr;
 
+use crate::nonce::fits_beside;
 use crate::{Address, BadAddress, Hash, Height, Payment, ProofError, Receipt, Reference, Verifier};
 
 const SCHEME: &str = "tidewater:";
-const FIELDS: [&str; 4] = ["amount", "expires", "reference", "chain"];
+const FIELDS: [&str; 5] = ["amount", "expires", "nonce", "reference", "chain"];
 
 /// All of a payment but its sender. So one account can make only one transfer of it, however often and wherever it signs.
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]
@@ -22,6 +23,8 @@ pub struct PaymentRequest {
     pub reference: Reference,
     /// The last height at which it can be paid.
     pub expires: Height,
+    /// What tells it from an equal request, if its reference may not. It needs protocol 3.
+    pub nonce: Option<u32>,
 }
 
 /// Why text is no request, or a request is not paid here. None quotes the text, which a stranger has chosen.
@@ -49,7 +52,8 @@ impl PaymentRequest {
     pub fn payment(&self, chain_id: &Hash, sender: Address) -> Result<Payment, BadRequest> {
         let Self { receiver, reference, expires, .. } = *self;
         self.check_chain(chain_id)?;
-        Ok(Payment { sender, receiver, amount: self.amount.get(), reference, expires })
+        let plain = Payment { sender, receiver, amount: self.amount.get(), reference, expires };
+        self.nonce.map_or(Some(plain), |nonce| plain.with_nonce(nonce)).ok_or(BadRequest::Field("nonce"))
     }
 
     /// Fails unless it is to be paid on the chain `chain_id`.
@@ -84,12 +88,14 @@ impl FromStr for PaymentRequest {
         }
         // JavaScript rounds a height from 2^53 on.
         let is_height = |it: &NonZeroU64| it.get() < 1 << 53;
+        let (amount, expires) = (field(&values, 0, |_| true)?, field(&values, 1, is_height)?.get());
         Ok(Self {
             receiver,
-            amount: field(&values, 0, |_| true)?,
-            expires: field(&values, 1, is_height)?.get(),
-            reference: field(&values, 2, |_| true)?,
-            chain_id: field(&values, 3, |_| true)?,
+            amount,
+            expires,
+            nonce: values[2].map(|_| field(&values, 2, |&it| fits_beside(it, expires))).transpose()?,
+            reference: field(&values, 3, |_| true)?,
+            chain_id: field(&values, 4, |_| true)?,
         })
     }
 }
@@ -107,10 +113,11 @@ fn field<T: FromStr + ToString>(
 impl fmt::Display for PaymentRequest {
     /// It ends with a field of fixed length, so that no part of it is a request too.
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
-        let Self { chain_id, receiver, amount, reference, expires } = self;
+        let Self { chain_id, receiver, amount, reference, expires, nonce } = self;
+        let nonce = nonce.map(|it| format!("&nonce={it}")).unwrap_or_default();
         write!(
             f,
-            "{SCHEME}{receiver}?amount={amount}&expires={expires}&reference={reference}&chain={chain_id}"
+            "{SCHEME}{receiver}?amount={amount}&expires={expires}{nonce}&reference={reference}&chain={chain_id}"
         )
     }
 }

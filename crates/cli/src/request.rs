@@ -35,7 +35,7 @@ pub(crate) struct Request {
     /// How much: a whole number of the smallest unit, or a sum with the chain's currency, such as "12.50 USD"
     #[arg(long)]
     amount: TypedAmount,
-    /// This sale's own label: text of up to 16 bytes, a UUID, or 32 hex digits [default: random]
+    /// A label, which needs protocol 3: text of up to 16 bytes, a UUID, or 32 hex digits [default: random]
     #[arg(long, value_name = "TEXT", value_parser = parse_reference)]
     reference: Option<Reference>,
     /// Save the QR code as a picture too, in place of an earlier picture
@@ -47,11 +47,12 @@ pub(crate) struct Request {
 
 impl Request {
     pub(crate) async fn run(self, out: Output) -> Result<()> {
-        let (reference, client) = (reference_for(&self.to, self.reference)?, self.connection.client()?);
+        reference_for(&self.to, self.reference)?;
+        let client = self.connection.client()?;
         // That also fetches the epochs, which say what the currency is.
         let (height, chain) = (client.height().await?, client.chain());
         let amount = NonZeroU64::new(self.amount.units(chain.currency())?).context("ask for at least 1")?;
-        let request = client.request(self.to.address, amount, reference).await?;
+        let request = client.request_for(self.to, amount, self.reference).await?;
         let (uri, expires) = (request.to_string(), request.expires);
         let code = QrCode::new(&uri).expect("a request is short");
         if let Some(path) = &self.svg {
@@ -62,7 +63,7 @@ impl Request {
             output::note(&format!("{}\nPay {sum} within {}.", drawn(&code), output::time(life)));
         }
         let data = json!({ "uri": uri, "chain_id": request.chain_id, "receiver": request.receiver,
-            "amount": amount.to_string(), "reference_hex": reference, "expires": expires });
+            "amount": amount.to_string(), "reference_hex": request.reference, "expires": expires, "nonce": request.nonce });
         out.show(&uri, &data)
     }
 }
@@ -89,8 +90,15 @@ fn another_library_reads_the_longest_request_from_a_terminal_of_80_columns() {
     use tidewater_chain::{Address, Hash, PaymentRequest};
 
     let (chain_id, receiver, reference) = (Hash([0xab; 32]), Address([7; 32]), Reference([0xcd; 16]));
-    let uri = PaymentRequest { chain_id, receiver, amount: NonZeroU64::MAX, reference, expires: 1 << 52 }
-        .to_string();
+    let uri = PaymentRequest {
+        chain_id,
+        receiver,
+        amount: NonZeroU64::MAX,
+        reference,
+        expires: (1 << 36) - 1,
+        nonce: Some((1 << 27) - 1),
+    }
+    .to_string();
     let text = drawn(&QrCode::new(&uri).unwrap()).replace(BLACK_ON_WHITE, "").replace(PLAIN, "");
     let rows = Vec::from_iter(text.lines().map(|line| Vec::from_iter(line.chars())));
     assert!(rows[0].len() <= 80);

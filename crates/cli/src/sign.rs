@@ -25,7 +25,7 @@ pub(crate) struct Order {
     pub(crate) amount: Option<TypedAmount>,
     /// Your own label: text of up to 16 bytes, a UUID, or 32 hex digits. It does not prevent a second payment [default: random]
     #[arg(long, value_name = "TEXT", value_parser = parse_reference)]
-    reference: Option<Reference>,
+    pub(crate) reference: Option<Reference>,
 }
 
 impl Order {

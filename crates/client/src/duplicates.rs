@@ -3,7 +3,7 @@
 use std::collections::{BTreeMap, HashSet};
 
 use tidewater_api::{Code, Problem};
-use tidewater_chain::{Domain, Height, NONCES, Payment, Receipt, Transfer, TransferId};
+use tidewater_chain::{Address, Domain, Height, NONCES, Payment, Receipt, Reference, Transfer, TransferId};
 
 use crate::{Client, Error};
 
@@ -35,14 +35,43 @@ impl Client {
         }))
     }
 
-    /// Makes a [distinct](Self::distinct) `payment` differ from other clients' too, for a signer whose signatures cannot. Under
-    /// protocols 1 and 2 it stays as it is.
+    /// Makes a [distinct](Self::distinct) `payment` differ from other clients' too, for a signer whose signatures cannot. Before
+    /// protocol 3 nothing can, and it gives [`Error::Invalid`].
     pub fn with_nonce(&self, payment: Payment) -> Result<Payment, Error> {
-        if !self.chain().rules_at(self.floor.get() + 1).allows_nonces() {
-            return Ok(payment);
-        }
         let too_high = || Error::Invalid(Problem::new(Code::Other, "no nonce fits beside a height of 2^36"));
-        payment.with_nonce(rand::random_range(0..NONCES)).ok_or_else(too_high)
+        payment.with_nonce(self.new_nonce()?).ok_or_else(too_high)
+    }
+
+    /// The same for a key. Before protocol 3 the payment stays as it is, and only the key's mark tells it from an equal one.
+    pub fn with_nonce_if_allowed(&self, payment: Payment) -> Result<Payment, Error> {
+        if self.allows_nonces() { self.with_nonce(payment) } else { Ok(payment) }
+    }
+
+    /// A payment that is no other order's: by a random reference, or else by what `set_apart` adds to the one that is `chosen`.
+    pub(crate) async fn prepare_new(
+        &self,
+        sender: Address,
+        receiver: Address,
+        amount: u64,
+        chosen: Option<Reference>,
+        set_apart: fn(&Self, Payment) -> Result<Payment, Error>,
+    ) -> Result<Payment, Error> {
+        let reference = chosen.unwrap_or_else(|| Reference(rand::random()));
+        let payment = self.prepare(sender, receiver, amount, reference).await?;
+        if chosen.is_some() { set_apart(self, payment) } else { Ok(payment) }
+    }
+
+    pub(crate) fn new_nonce(&self) -> Result<u32, Error> {
+        self.allows_nonces().then(|| rand::random_range(0..NONCES)).ok_or_else(|| {
+            Error::Invalid(Problem {
+                title: "Before protocol 3, another order with this reference could share its payment".into(),
+                ..Problem::new(Code::Other, "leave out the reference, or upgrade the chain")
+            })
+        })
+    }
+
+    pub(crate) fn allows_nonces(&self) -> bool {
+        self.chain().rules_at(self.floor.get() + 1).allows_nonces()
     }
 }
 

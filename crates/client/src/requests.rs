@@ -17,16 +17,29 @@ pub fn reference_for(payee: &Payee, chosen: Option<Reference>) -> Result<Referen
 impl Client {
     /// A request that can be paid for three quarters of the replay window, which is usually 77 s. Save it before you show it.
     ///
-    /// Equal requests at one height are one request, so give each sale its own `reference`, as [`reference_for`] does.
+    /// Each call makes a request of its own: with no `reference` it gets a random one, and else a nonce. Before protocol 3 there
+    /// is none, so a chosen reference gives [`Error::Invalid`].
     pub async fn request(
         &self,
         receiver: Address,
         amount: NonZeroU64,
-        reference: Reference,
+        reference: impl Into<Option<Reference>>,
     ) -> Result<PaymentRequest, Error> {
+        self.request_for(receiver.into(), amount, reference.into()).await
+    }
+
+    /// Like [`Self::request`], for an address that may have a tag.
+    pub async fn request_for(
+        &self,
+        payee: Payee,
+        amount: NonZeroU64,
+        chosen: Option<Reference>,
+    ) -> Result<PaymentRequest, Error> {
+        let (receiver, reference) = (payee.address, reference_for(&payee, chosen)?);
         receiver.check_receiver()?;
         let expires = self.height().await? + self.longest_validity();
-        Ok(PaymentRequest { chain_id: self.chain().id(), receiver, amount, reference, expires })
+        let nonce = chosen.map(|_| self.new_nonce()).transpose()?;
+        Ok(PaymentRequest { chain_id: self.chain().id(), receiver, amount, reference, expires, nonce })
     }
 
     /// Pays `request` unless this account has, and gives the receipt either way. It is safe to call again at any time, from any
@@ -53,8 +66,11 @@ impl Client {
     pub async fn prepare_request(&self, sender: Address, request: &PaymentRequest) -> Result<Payment, Error> {
         let payment = request.payment(&self.chain().id(), sender)?;
         payment.receiver.check_receiver()?;
-        let is_near = |height| request.expires <= self.chain().last_expiry(height + 1);
-        if is_near(self.floor.get()) || is_near(self.shared_height().await.map(|_| self.floor.get())?) {
+        let is_payable = || {
+            request.expires <= self.chain().last_expiry(self.floor.get() + 1)
+                && (request.nonce.is_none() || self.allows_nonces())
+        };
+        if is_payable() || self.shared_height().await.map(|_| is_payable())? {
             return Ok(payment);
         }
         Err(Error::Invalid(Problem {
@@ -74,6 +90,13 @@ impl Error {
     /// The receipt of an [`Error::Duplicate`], for one who knows that the equal payment is the same order.
     pub fn into_equal_receipt(self) -> Result<Receipt, Self> {
         if let Self::Duplicate(receipt) = self { Ok(*receipt) } else { Err(self) }
+    }
+}
+
+impl From<HidesTag> for Error {
+    fn from(error: HidesTag) -> Self {
+        let title = "This payment would lose its tag".into();
+        Self::Invalid(Problem { title, ..Problem::new(Code::Other, error.to_string()) })
     }
 }
 

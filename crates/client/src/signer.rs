@@ -48,17 +48,17 @@ pub fn attach(chain: &Chain, payment: Payment, signature: Signature) -> Result<T
 impl Client {
     /// Like [`Self::sign`], with a signer that may answer later. The time that it takes comes off the transfer's life.
     ///
-    /// Its signatures bear no mark, so the payment gets [a nonce](Self::with_nonce). Protocols 1 and 2 have none. There, two clients
-    /// that share a signer, and are not clones, must not share a reference: their equal payments could be paid once.
+    /// Its signatures bear no mark, so a payment with a chosen `reference` needs [a nonce](Self::with_nonce), and so protocol 3.
     pub async fn sign_with(
         &self,
         signer: &impl AccountSigner,
         receiver: Address,
         amount: u64,
-        reference: Reference,
+        reference: impl Into<Option<Reference>>,
     ) -> Result<Transfer, SignerError> {
-        let payment = self.prepare(signer.address(), receiver, amount, reference).await?;
-        self.sign_elsewhere(signer, self.with_nonce(payment)?).await
+        let payment =
+            self.prepare_new(signer.address(), receiver, amount, reference.into(), Self::with_nonce).await?;
+        self.sign_elsewhere(signer, payment).await
     }
 
     /// Has `signer` sign `payment` as it is, and checks the signature.

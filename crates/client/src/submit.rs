@@ -30,16 +30,19 @@ impl Client {
     /// "Now" is a proven height. A validator that could inflate it would get a transfer that looks refused today
     /// and takes effect some day. If silent validators have kept that height waiting, the blocks of that wait are added.
     ///
-    /// Each call makes a payment of its own. Another client may make an equal one at the same height, but not with this signature,
-    /// so one of the two gets [`Error::Duplicate`].
+    /// Each call makes a payment of its own: with no `reference` it gets a random one, and else [a nonce](Self::with_nonce), so
+    /// read its [`Payment::last_height`]. Before protocol 3, another client may make an equal one at the same height, but not with
+    /// this signature, so one of the two gets [`Error::Duplicate`].
     pub async fn sign(
         &self,
         key: &AccountKey,
         receiver: Address,
         amount: u64,
-        reference: Reference,
+        reference: impl Into<Option<Reference>>,
     ) -> Result<Transfer, Error> {
-        Ok(self.sign_prepared(key, self.prepare(key.address(), receiver, amount, reference).await?))
+        let payment =
+            self.prepare_new(key.address(), receiver, amount, reference.into(), Self::with_nonce_if_allowed);
+        Ok(self.sign_prepared(key, payment.await?))
     }
 
     /// Signs what [`Self::prepare`] gave, with a [mark](AccountKey::marked) that no other call has.
@@ -47,8 +50,7 @@ impl Client {
         key.marked(&Hash(rand::random())).sign(&self.chain().id(), payment)
     }
 
-    /// The payment that [`Self::sign`] would sign. It is [distinct](Self::distinct). For a key that is elsewhere, give it
-    /// [a nonce](Self::with_nonce).
+    /// A payment that is [distinct](Self::distinct). If another order may have its reference, give it [a nonce](Self::with_nonce).
     pub async fn prepare(
         &self,
         sender: Address,
@@ -154,12 +156,15 @@ impl Client {
             receipt
         };
         let expiry = async {
-            let said = until(&heard, |heard| codes(heard).any(|code| code == Code::Expired));
-            // A till does not wait to be told: the validator that holds its transfer may never say.
-            match self.at_till {
-                true => drop(timeout(self.timing.patience, said).await),
-                false => said.await,
-            }
+            // A node that lacks the blocks of the transfer's life calls it unavailable.
+            let said =
+                until(&heard, |heard| codes(heard).any(|it| matches!(it, Code::Expired | Code::Unavailable)));
+            // The node that holds the transfer may never say. A till does not wait to be told.
+            let _ = timeout(
+                if self.at_till { self.timing.patience } else { self.lifetime().max(self.timing.request) },
+                said,
+            )
+            .await;
             self.await_audit(id, expires, |_| async {}).await
         };
         // Once some validator holds the transfer, another's "insufficient funds" settles nothing.

@@ -48,7 +48,7 @@ fn paid() -> (Receipt, PaymentRequest) {
     let receipt = receipt(proof(0, 0, one_round), 0);
     let Payment { receiver, amount, reference, expires, .. } = receipt.transfer.payment;
     let amount = amount.try_into().unwrap();
-    (receipt, PaymentRequest { chain_id: chain().id(), receiver, amount, reference, expires })
+    (receipt, PaymentRequest { chain_id: chain().id(), receiver, amount, reference, expires, nonce: None })
 }
 
 fn requests() -> Vec<Case<PaymentRequest, BadRequest>> {
@@ -116,7 +116,7 @@ fn each_text_gets_its_verdict() {
 
 #[test]
 fn no_part_of_a_request_is_one_too() {
-    let uri = paid().1.to_string();
+    let uri = PaymentRequest { nonce: Some(77), ..paid().1 }.to_string();
     assert_eq!((0..uri.len()).find(|&end| uri[..end].parse::<PaymentRequest>().is_ok()), None);
 }
 

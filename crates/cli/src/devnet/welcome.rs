@@ -7,7 +7,7 @@ use std::time::Instant;
 use anyhow::{Context, Result};
 use serde_json::json;
 use tidewater_api::Code;
-use tidewater_chain::{Address, Reference};
+use tidewater_chain::Address;
 use tidewater_client::Client;
 
 use super::folder::Folder;
@@ -31,7 +31,7 @@ pub(super) async fn run(
     let (follower_pid, pids) = pids.split_last().context("the follower has stopped")?;
     let [alice, bob] = folder.account_keys();
     let (alice, bob) = (keys::account_key(&alice)?, keys::account_key(&bob)?.address());
-    let transfer = client.sign(&alice, bob, AMOUNT, Reference(rand::random())).await?;
+    let transfer = client.sign(&alice, bob, AMOUNT, None).await?;
     let started = Instant::now();
     let receipt = match client.submit(&transfer).await {
         // The balances may be anything since an earlier start.

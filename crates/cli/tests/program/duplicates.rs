@@ -30,6 +30,11 @@ impl Exchange {
         Self::with("")
     }
 
+    /// Where no nonce keeps equal payments apart.
+    fn under_protocol_2() -> Self {
+        Self::with("--protocol 2")
+    }
+
     fn with(options: &str) -> Self {
         let mut chain =
             Chain::prepare_with(&[1], 0, &format!("--replay-window 4096 --slot-ms 400 {options}"));
@@ -84,11 +89,12 @@ impl AccountSigner for Module {
 
 #[test]
 fn equal_transfers_of_several_runs_at_one_height_are_each_paid() {
-    let exchange = Exchange::new();
-    assert_eq!(exchange.withdraw(["--receipt a.json", "--receipt b.json", "", ""]), [0; 4]);
-    assert_eq!(exchange.paid(), 4);
-    assert_eq!(exchange.withdraw([""]), [0]);
-    assert_eq!(exchange.paid(), 5);
+    for exchange in [Exchange::new, Exchange::under_protocol_2].into_iter().map(|new| new()) {
+        assert_eq!(exchange.withdraw(["--receipt a.json", "--receipt b.json", "", ""]), [0; 4]);
+        assert_eq!(exchange.paid(), 4);
+        assert_eq!(exchange.withdraw([""]), [0]);
+        assert_eq!(exchange.paid(), 5);
+    }
 }
 
 #[test]
@@ -146,7 +152,7 @@ async fn a_lookup_does_not_finish_a_pending_transfer_with_the_receipt_of_an_equa
 
 #[test]
 fn a_run_that_is_stopped_after_a_duplicate_does_not_pay() {
-    let exchange = Exchange::new();
+    let exchange = Exchange::under_protocol_2();
     assert_eq!(exchange.withdraw(["--receipt a.json"]), [0]);
     let (Exchange { chain, customer, .. }, (ask, asked)) = (&exchange, mpsc::channel());
     let (has_sent, go_on) = (AtomicBool::new(false), Arc::new(OnceLock::new()));
@@ -213,13 +219,72 @@ async fn equal_orders_of_two_clients_are_each_paid_from_an_outside_signer() {
     assert_eq!(pay_from_a_module(&exchange, clients).await, 2, "two orders have one receipt");
 }
 
+#[tokio::test]
+async fn under_protocol_2_an_outside_signer_or_a_request_gets_a_random_reference_and_no_chosen_one() {
+    let exchange = Exchange::under_protocol_2();
+    let (module, customer) = (Module(exchange.key(), exchange.chain.folder.chain_id()), exchange.customer);
+    for client in [exchange.client(), exchange.client()] {
+        let refusal = client.sign_with(&module, customer, 250, TAG).await.unwrap_err();
+        assert!(refusal.to_string().contains("protocol 3"), "{refusal}");
+        client.submit(&client.sign_with(&module, customer, 250, None).await.unwrap()).await.unwrap();
+    }
+    assert_eq!(exchange.paid(), 2);
+    let (folder, api) = (&exchange.chain.folder, &exchange.api);
+    let ask = format!("request --to {customer} --amount 250 --api {api}");
+    folder.fails(&format!("{ask} --reference 7"), &["protocol 3"]);
+    // It could take effect once the chain is upgraded.
+    let with_nonce = folder.ok(&ask).replace("&reference", "&nonce=7&reference");
+    folder.unfinished(
+        &format!("transfer --key shop.key --request {with_nonce} --api {api}"),
+        &["signed nothing"],
+    );
+}
+
+#[test]
+fn equal_requests_of_one_height_are_each_paid_and_neither_by_the_others_receipt() {
+    let exchange = Exchange::new();
+    let Exchange { chain: Chain { folder, .. }, api, standing, customer } = &exchange;
+    let ask = |_| folder.ok(&format!("request --to {customer} --amount 250 --reference 7 --api {standing}"));
+    let requests = [0, 1].map(ask);
+    for (sale, request) in requests.iter().enumerate().cycle().take(4) {
+        folder.ok(&format!("transfer --key shop.key --request {request} --receipt s{sale}.json --api {api}"));
+        folder.ok(&format!("verify s{sale}.json --request {request}"));
+    }
+    assert_eq!(exchange.paid(), 2);
+    folder.fails(&format!("verify s0.json --request {}", requests[1]), &["does NOT pay this request"]);
+}
+
+/// Two clients sign equal orders at one height, and only the first is sent. The second is then looked up by its id.
+async fn look_up_an_unsent_order(exchange: Exchange) {
+    let (clients, key) = ([exchange.client(), exchange.client()], exchange.key());
+    let sent = clients[0].sign(&key, exchange.customer, 250, TAG).await.unwrap();
+    let unsent = clients[1].sign(&key, exchange.customer, 250, TAG).await.unwrap();
+    clients[0].submit(&sent).await.unwrap();
+    let found = clients[0].receipt(&unsent.id(&exchange.chain.folder.chain_id()), None).await;
+    assert!(found.unwrap().is_none(), "an order has another's receipt");
+}
+
+#[tokio::test]
+async fn a_lookup_by_id_finds_no_equal_orders_receipt() {
+    look_up_an_unsent_order(Exchange::new()).await;
+}
+
 /// A known issue.
 #[tokio::test]
-#[should_panic(expected = "two orders have one receipt")]
-async fn equal_orders_of_two_clients_are_each_paid_from_an_outside_signer_under_protocol_2() {
-    let exchange = Exchange::with("--protocol 2");
-    let clients = [exchange.client(), exchange.client()];
-    assert_eq!(pay_from_a_module(&exchange, clients).await, 2, "two orders have one receipt");
+#[should_panic(expected = "an order has another's receipt")]
+async fn a_lookup_by_id_finds_no_equal_orders_receipt_under_protocol_2() {
+    look_up_an_unsent_order(Exchange::under_protocol_2()).await;
+}
+
+#[test]
+fn equal_transfers_of_runs_on_two_machines_have_ids_of_their_own() {
+    let exchange = Exchange::new();
+    let Exchange { chain: Chain { folder, .. }, standing, customer, .. } = &exchange;
+    let order =
+        format!("transfer --key shop.key --to {customer} --amount 250 --reference 7 --api {standing}");
+    let said = ["a", "b"].map(|it| folder.run(&format!("{order} --receipt {it}.json")));
+    let met = |it: &std::process::Output| String::from_utf8_lossy(&it.stderr).contains("signed again");
+    assert!(!said.iter().any(met) && exchange.paid() == 2, "{said:?}");
 }
 
 #[tokio::test]

@@ -137,6 +137,23 @@ async fn a_request_of_another_chain_or_amount_or_far_ahead_is_not_signed_and_a_l
 }
 
 #[test]
+fn an_old_unpaid_request_is_proven_to_have_expired_at_a_follower_that_lacks_the_blocks_of_its_life() {
+    let mut chain = crate::chain::Chain::prepare_with(&[1], 1, "--replay-window 32");
+    chain.launch();
+    let (folder, [source, api]) = (&chain.folder, [0, 1].map(|it| format!("127.0.0.1:{}", chain.port(it))));
+    let request = folder.json(&format!("request --to {} --amount 250 --api {source}", folder.account("bo")));
+    eventually("it is long past", || chain.height(0) > request["expires"].as_u64().map(|it| it + 80));
+    let _follower = folder
+        .spawn(&format!("follow --from-snapshot --data-dir mine --api {api} --sources {source}"), "log");
+    eventually("the follower serves", || folder.run(&format!("status --api {api}")).status.success());
+    let uri = request["uri"].as_str().unwrap();
+    folder.fails(
+        &format!("transfer --key shop.key --request {uri} --timeout 60 --api {api}"),
+        &["expired at height"],
+    );
+}
+
+#[test]
 fn equal_withdrawals_to_one_tag_are_each_paid_and_watch_and_statements_tell_the_tags_apart() {
     let shop = Shop::new("");
     let (folder, [ann, bo]) = (&shop.folder, [7, u64::MAX].map(|tag| shop.tagged(tag)));
