@@ -5,7 +5,7 @@ import { u64 } from "./codec.js";
 import { HEARTBEAT_MS, Heartbeats, offerUntilRefused } from "./dead-ends.js";
 import { Deadline, sleep } from "./deadline.js";
 import { DECLINES, ensure, Expired, Problem, Unanswered, type Reason } from "./errors.js";
-import { audit, ensureAncestor } from "./expiry.js";
+import { audit, ensureAncestor, UNTOLD_PATIENCES } from "./expiry.js";
 import { REFUSALS } from "./failover.js";
 import { Hash, Receipt, type BlockId, type FinalityProof, type Transfer } from "./formats.js";
 import type { Api, Json } from "./http.js";
@@ -54,7 +54,7 @@ export class Batch {
     const call = new Deadline(Infinity, signal);
     this.tip.beginSurvey();
     // A validator that holds a transfer may never say that it has expired.
-    const untold = new Deadline(8 * options.patienceMs, call.signal);
+    const untold = new Deadline(UNTOLD_PATIENCES * options.patienceMs, call.signal);
     const offer = (api: Api, least = 0) => this.#offer(api, least, () => untold.abort());
     let failure: Error;
     await Promise.race([

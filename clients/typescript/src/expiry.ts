@@ -13,6 +13,9 @@ import type { Ties } from "./ties.js";
 import type { Tip } from "./tip.js";
 import { checkBlock, checkProof } from "./verify.js";
 
+/** After so many times its patience, a client that has been told nothing of a transfer looks in the blocks. */
+export const UNTOLD_PATIENCES = 8;
+
 /** Whether `block`, which you know to be final, lists the fingerprint of `id`. If not, it does not hold that transfer. */
 export function verifyExcerpt(
   chain: Chain,

@@ -12,13 +12,26 @@ export function atOnce<T>(steps: Steps<T>): T {
   }
 }
 
+/** Tells long work when to let timers and answers through. */
+export class Pace {
+  #began = performance.now();
+
+  get isDue(): boolean {
+    return performance.now() - this.#began >= TURN_MS;
+  }
+
+  async makeWay(): Promise<void> {
+    await new Promise((resolve) => setTimeout(resolve));
+    this.#began = performance.now();
+  }
+}
+
 export async function inTurns<T>(steps: Steps<T>, signal?: AbortSignal): Promise<T> {
-  for (let began = performance.now(); ;) {
+  for (const pace = new Pace(); ;) {
     const step = steps.next();
     if (step.done) return step.value;
-    if (performance.now() - began < TURN_MS) continue;
-    await new Promise((resolve) => setTimeout(resolve));
+    if (!pace.isDue) continue;
+    await pace.makeWay();
     signal?.throwIfAborted();
-    began = performance.now();
   }
 }
