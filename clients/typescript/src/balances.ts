@@ -65,12 +65,13 @@ export class Balances {
 
   async #latest<T>(ask: Question<Unchecked<T>>, since: number | undefined, signal: AbortSignal): Promise<T> {
     const { chain, epochs, validators } = this.tip;
+    this.tip.leases.prepare();
     const least = Math.max(this.#snapshotHeight, since ?? 0);
     const answers = new Map<string, { header: Header; height: number; value: T }>();
     const fetch = async (api: Api) => {
       const { header, check } = await ask(api);
       await epochs.coverSlot(api, header.slot);
-      await this.tip.refreshEpochs();
+      await this.tip.leases.take(api.signal);
       // No hash ties a snapshot to the present, so one of retired keys is only waited out.
       if (!believesSnapshot(this.verifier, header)) throw new Problem("catching_up");
       const value = check();

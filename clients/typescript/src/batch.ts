@@ -27,7 +27,6 @@ export type Outcome = { transfer: Transfer } & (
 
 /** Transfers that have passed their checks. Validators are asked side by side, and each adds to what is known. */
 export class Batch {
-  readonly #began = performance.now();
   readonly #chain: Chain;
   readonly #open: Map<Hash, Transfer>;
   readonly #settled = new Map<Hash, Receipt | Expired>();
@@ -52,7 +51,7 @@ export class Batch {
   async settle(signal?: AbortSignal): Promise<(id: Hash) => Receipt | Error> {
     const { options } = this.tip.validators;
     const call = new Deadline(Infinity, signal);
-    this.tip.beginSurvey();
+    this.tip.leases.prepare();
     // A validator that holds a transfer may never say that it has expired.
     const untold = new Deadline(UNTOLD_PATIENCES * options.patienceMs, call.signal);
     const offer = (api: Api, least = 0) => this.#offer(api, least, () => untold.abort());
@@ -87,7 +86,6 @@ export class Batch {
     const heartbeats = new Heartbeats(api, this.tip.validators.options.patienceMs);
     for await (const line of api.sparing().stream(`/v1/transfers/stream?${ABRIDGED}`, [...this.#open.values()])) {
       if (line.type === "block") {
-        if (!proofs.size) await this.tip.refreshEpochsInTime(this.#began);
         const proof = await inTurns(checkProof(this.ties, await this.ties.complete(api, line.proof)), api.signal);
         this.tip.note(proof.header);
         proofs.set(proof.header.height, proof);

@@ -7,7 +7,7 @@ import { attempt, ensure } from "./errors.js";
 import { Address, Hash, SnapshotCertificate, type Header, type Manifest } from "./formats.js";
 import { BUNDLE_PAGES, bundleCount, isBundle } from "./merkle.js";
 import { checkSignal } from "./options.js";
-import { offline } from "./present.js";
+import { asOfLatest } from "./retirement.js";
 import { inTurns, type Steps } from "./steps.js";
 import { checkAttested, checkNotOverturned } from "./verify.js";
 
@@ -154,7 +154,7 @@ async function readBooks(
   signal?: AbortSignal,
 ): Promise<Books> {
   checkSignal(signal);
-  const [verifier, reader, count] = [offline(chain), new Reader(file), new Count()];
+  const [verifier, reader, count] = [asOfLatest(chain), new Reader(file), new Count()];
   const keys = await inTurns(readKeys(addresses), signal);
   for (const key of keys.values()) count.want(key);
   try {

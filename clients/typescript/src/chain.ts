@@ -117,6 +117,8 @@ export class Chain {
   readonly totalStake: bigint;
   #epochs: Epoch[];
   #rival?: Invalid;
+  /** The first epoch that a node has shown since a client last held a lease. */
+  #unconfirmedFrom?: number;
 
   /**
    * Takes the JSON of a genesis that you trust, and checks it, at the cost of a pairing for each validator.
@@ -197,9 +199,10 @@ export class Chain {
     return this.#epochs.filter(({ firstHeight }) => firstHeight <= u64.read(height)).at(-1)!;
   }
 
-  /** What a unit is, if any known epoch says, for `parseAmount` and `formatAmount`. */
+  /** What a unit is, if any known epoch says, for `parseAmount` and `formatAmount`. One node's epochs do not count yet. */
   get currency(): Currency | undefined {
-    return this.#epochs.at(-1)!.money.currency;
+    this.checkNoRival();
+    return this.#epochs[(this.#unconfirmedFrom ?? this.#epochs.length) - 1]!.money.currency;
   }
 
   /** What the sender of a checked receipt paid besides the amount, unless its epoch is not known. */
@@ -225,6 +228,22 @@ export class Chain {
     }
     if (!known) this.#epochs.push(epoch);
     return !known;
+  }
+
+  /** @internal A node has shown this epoch, and retired keys may have forged it. */
+  doubtEpoch(number: number): void {
+    this.#unconfirmedFrom ??= number;
+  }
+
+  /** @internal */
+  get hasUnconfirmedEpochs(): boolean {
+    return this.#unconfirmedFrom !== undefined;
+  }
+
+  /** @internal A client holds a lease. Says whether the epochs stand, as they do unless there is a rival. */
+  confirmEpochs(): boolean {
+    if (!this.#rival) this.#unconfirmedFrom = undefined;
+    return !this.#rival;
   }
 
   /** @internal Once a rival change is proven, nothing is believed. */

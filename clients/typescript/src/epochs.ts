@@ -13,7 +13,7 @@ import { commitsToHistory } from "./protocol.js";
 import { bySignatures } from "./retirement.js";
 import { boundaryAfter } from "./spans.js";
 import { atOnce } from "./steps.js";
-import { certifiedBy, checkProof, claimedFinal, verifyCertificate, type Claimed } from "./verify.js";
+import { certifiedBy, checkProof, claimedFinal, checkSignedCertificate, type Claimed } from "./verify.js";
 
 const MAGIC = utf8ToBytes("tidewater/epochs");
 
@@ -47,7 +47,7 @@ function checkAnnouncement(chain: Chain, { change, block }: EpochChangeProof, id
     rule(kindOf(header) === "suffix" && header.register === id && isBefore(header));
     const claimed = attempt(() => claimedFinal(finality));
     rule(header.height === change.boundary_height && claimed && sameBlock(claimed.block, chain.blockId(header)));
-    if (!isTrusted) for (const certificate of certificatesOf(claimed!)) verifyCertificate(chain, certificate);
+    if (!isTrusted) for (const certificate of certificatesOf(claimed!)) checkSignedCertificate(chain, certificate);
   } else {
     const [{ expires }, certified] = [change.approved.proposal, certifiedBy(block.reconfiguration)];
     ensure(header.height <= BigInt(expires), "Expired", `the proposal expired at height ${expires}`);
@@ -137,7 +137,13 @@ export function readEpochs(chain: Chain, file: Uint8Array, trusted?: string, che
 }
 
 /** The epochs file of all that `chain` knows. Keep it, and only ever extend it. */
-export function epochsFile(chain: Chain): Uint8Array {
-  const proofs = checkChain(chain).epochs.flatMap(({ proof }) => (proof ? [EpochChangeProof.bytes(proof)] : []));
+export const epochsFile = (chain: Chain): Uint8Array => fileOf(chain, checkChain(chain).epochs);
+
+/** That of the history which ends with a `rival` of a known change. */
+export const epochsFileTo = (chain: Chain, rival: EpochChangeProof): Uint8Array =>
+  fileOf(chain, [...chain.epochs.slice(0, rival.change.epoch), { proof: rival }]);
+
+function fileOf(chain: Chain, epochs: readonly Pick<Epoch, "proof">[]): Uint8Array {
+  const proofs = epochs.flatMap(({ proof }) => (proof ? [EpochChangeProof.bytes(proof)] : []));
   return join([MAGIC, Hash.bytes(chain.id), ...proofs]);
 }

@@ -50,7 +50,7 @@ export async function audit(
   // The order of the validators is the audit's own, lest one get the next payment by a quick block.
   const question = async (api: Api) => {
     await mayBeNear?.(api);
-    return { last: await awaitHeader(ties, tip, api, expires), url: api.url };
+    return { last: await awaitHeader(ties, api, expires), url: api.url };
   };
   const { last, url } = await validators.fork().ask(question, signal, REFUSALS);
   tip.note(last);
@@ -83,11 +83,10 @@ export function ensureAncestor(block: BlockId, named: BlockId): void {
   ensure(sameBlock(block, named), "BrokenChain", "a block is not the parent of the next");
 }
 
-async function awaitHeader(ties: Ties, tip: Tip, api: Api, height: number): Promise<Header> {
+async function awaitHeader(ties: Ties, api: Api, height: number): Promise<Header> {
   // The stream is closed first, for a tie may need its turn at that route.
   const line = await api.sparing().firstLine(`/v1/blocks?from=${height}&transfers=false&${ABRIDGED}`);
   if (!line) throw new Error(`the stream ends before height ${height}`);
-  await tip.refreshEpochs();
   const { header } = await inTurns(checkProof(ties, await ties.complete(api, line.proof)), api.signal);
   ensure(header.height === height, "WrongBlock", `this block is not at height ${height}`);
   return header;

@@ -3,13 +3,14 @@
 import { epochOf, type Chain, type Epoch } from "./chain.js";
 import { items, u32 } from "./codec.js";
 import { Turns } from "./deadline.js";
-import { epochsFile, extendChain, extendVouched, hashOf } from "./epochs.js";
-import { attempt, ensure, hasCode, Problem } from "./errors.js";
+import { epochsFile, epochsFileTo, extendChain, extendVouched, hashOf } from "./epochs.js";
+import { attempt, ensure, hasCode, Invalid, Problem } from "./errors.js";
 import { EpochChangeProof, Hash, type Header } from "./formats.js";
-import type { Api } from "./http.js";
+import type { Api, Json } from "./http.js";
 import type { Options } from "./options.js";
 import { Present } from "./present.js";
 import { inTurns, type Steps } from "./steps.js";
+import { stopwatch } from "./stopwatch.js";
 import { lastHeaderOf, outline } from "./verify.js";
 
 /** The most that is held unchecked on the way to a trusted hash: a change a day for twenty years. */
@@ -18,20 +19,26 @@ const MOST_UNCHECKED_BYTES = 16 << 20;
 /** The latest epoch that any client of a chain has trusted or seen begin. They may all save their hashes in one place. */
 const latestKept = new WeakMap<Chain, number>();
 
+const latestIn = ({ epoch, boundary_height }: Json) =>
+  u32.read(epoch ?? 0) + Number(typeof boundary_height === "number");
+
 export class Epochs {
   readonly #trusted: Hash;
   readonly #onEpoch: Options["onEpoch"];
-  /** Each node is asked by one caller at a time, and none waits for another node. */
+  #onRival: Options["onRival"];
+  /** Each node is asked by one caller at a time, and none waits for another node. Nor does a survey wait for a call. */
   readonly #turns = new Map<string, Turns>();
   /** The latest epoch of which this client has proven a block. */
   #begun = 0;
+  /** The latest of those that a lease has confirmed. */
+  #confirmed = 0;
 
   constructor(
     readonly chain: Chain,
-    { trustedHash = chain.id, onEpoch }: Options = {},
+    { trustedHash = chain.id, onEpoch, onRival }: Options = {},
   ) {
     this.#trusted = Hash.read(trustedHash);
-    this.#onEpoch = onEpoch;
+    [this.#onEpoch, this.#onRival] = [onEpoch, onRival];
     this.#keep(0);
   }
 
@@ -56,15 +63,20 @@ export class Epochs {
 
   /** Takes note of a header that is proven final. */
   note({ slot, height }: Header): void {
-    const { number, hash } = this.chain.epochAt(slot);
-    this.present.onBegun(this.chain.epochAt(slot));
+    const epoch = this.chain.epochAt(slot);
+    this.present.onBegun(epoch);
     this.present.onFinal(height);
-    if (number <= this.#begun) return;
-    this.#begun = number;
+    this.#begun = Math.max(this.#begun, epoch.number);
+  }
+
+  /** A lease is held, so what the nodes have proven may be stored. */
+  confirm(): void {
+    if (!this.chain.confirmEpochs() || this.#begun <= this.#confirmed) return;
+    const { number, hash } = this.chain.epochs[(this.#confirmed = this.#begun)]!;
     // The hash that the caller keeps must only move on.
     if (!this.#trustedEpoch || number < this.#keep(number)) return;
     // Apart from this call, so that what it throws is not taken for a node's failure.
-    if (this.#onEpoch) queueMicrotask(() => this.#onEpoch!(epochsFile(this.chain), hash));
+    if (this.#onEpoch) queueMicrotask(this.#onEpoch.bind(undefined, epochsFile(this.chain), hash));
   }
 
   /** Sees that the epochs of an unchecked `proof` from `api` are known. */
@@ -80,11 +92,18 @@ export class Epochs {
     ensure(this.chain.epochs[epochOf(slot)], "UnknownEpoch", "the node has no epoch change that leads to its proof");
   }
 
-  /** Fetches what a node's status tells of: a later epoch, or another than the one that is known. */
-  async onStatus(api: Api, status: Record<string, unknown>): Promise<void> {
-    const number = u32.read(status.epoch ?? 0);
-    const agrees = () => [undefined, status.epoch_hash ?? this.chain.id].includes(this.chain.epochs[number]?.hash);
-    const latest = number + Number(typeof status.boundary_height === "number");
+  /** Whether a node's status tells of a later epoch, or of another than the one that is known. */
+  isNews(status: Json): boolean {
+    return attempt(() => !this.chain.epochs[latestIn(status)] || !this.#agrees(status)) ?? false;
+  }
+
+  #agrees({ epoch, epoch_hash }: Json): boolean {
+    return [undefined, epoch_hash ?? this.chain.id].includes(this.chain.epochs[u32.read(epoch ?? 0)]?.hash);
+  }
+
+  /** Fetches what it tells of. */
+  async onStatus(api: Api, status: Json): Promise<void> {
+    const [latest, agrees] = [latestIn(status), () => this.#agrees(status)];
     await this.#learn(api, latest);
     // Another node behind the same URL may lack the change.
     if (!this.chain.epochs[latest]) await this.#learn(api, latest);
@@ -105,8 +124,9 @@ export class Epochs {
   async #fetchUnless(api: Api, fromFirst: boolean, isNeedless: () => boolean): Promise<void> {
     this.chain.checkNoRival();
     if (!isNeedless()) {
-      const turns = this.#turns.get(api.url) ?? new Turns(1);
-      this.#turns.set(api.url, turns);
+      const key = `${Boolean(api.manner.isForLease)} ${api.url}`;
+      const turns = this.#turns.get(key) ?? new Turns(1);
+      this.#turns.set(key, turns);
       const giveBack = await turns.take(api.signal);
       try {
         if (!isNeedless()) await this.#download(api, this.chain.epochs.at(fromFirst || !this.#trustedEpoch ? 0 : -1)!);
@@ -124,6 +144,7 @@ export class Epochs {
     let [{ number, hash }, held] = [known, 0];
     const unchecked: EpochChangeProof[] = [];
     for (let more = true; more && held <= MOST_UNCHECKED_BYTES;) {
+      const ageMs = stopwatch();
       const page = await api
         .sparing()
         .since(undefined)
@@ -138,7 +159,8 @@ export class Epochs {
         ensure(follows, "Gap", "the node's epoch changes do not follow each other");
         [number, hash] = [number + 1, hashOf(this.chain, proof.change)];
         unchecked.push(proof);
-        if (hash === this.#trusted || this.#trustedEpoch) await inTurns(this.#add(unchecked.splice(0)), api.signal);
+        if (hash === this.#trusted || this.#trustedEpoch)
+          await inTurns(this.#add(unchecked.splice(0), ageMs), api.signal);
         else held += EpochChangeProof.bytes(proof).length;
       }
     }
@@ -146,14 +168,28 @@ export class Epochs {
     ensure(this.#trustedEpoch, "Untrusted", `the node has no epoch with the trusted hash: ${cause}`);
   }
 
-  *#add(proofs: EpochChangeProof[]): Steps<void> {
+  /** `ageMs` runs from when they were asked for. */
+  *#add(proofs: EpochChangeProof[], ageMs: () => number): Steps<void> {
     for (const proof of proofs) {
       const known = this.chain.epochs[proof.change.epoch];
       if (known?.hash === hashOf(this.chain, proof.change)) continue;
       const isOpen = proof.change.epoch > (this.#trustedEpoch?.number ?? 0);
       ensure(isOpen, "Untrusted", "the node's epoch changes do not lead to the trusted hash");
-      if ((this.#trustedEpoch ? extendChain : extendVouched)(this.chain, proof)) this.present.onLearned();
+      try {
+        (this.#trustedEpoch ? extendChain : extendVouched)(this.chain, proof);
+      } catch (error) {
+        if (error instanceof Invalid && error.check === "Rival") this.#report(error.cause as EpochChangeProof);
+        throw error;
+      }
+      this.chain.doubtEpoch(proof.change.epoch);
+      this.present.onLearned(ageMs);
       yield;
     }
+  }
+
+  #report(rival: EpochChangeProof): void {
+    const files = [epochsFile(this.chain), epochsFileTo(this.chain, rival)];
+    if (this.#onRival) queueMicrotask(this.#onRival.bind(undefined, files));
+    this.#onRival = undefined;
   }
 }

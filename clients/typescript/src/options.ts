@@ -1,7 +1,10 @@
 // What a client is made with. A mistake here is the program's, so it is a `TypeError`.
 
 export interface Options {
-  /** How long a validator may be silent before the next is asked too. Three slots by default, and for a transfer up to a quarter less. */
+  /**
+   * How long a validator may be silent before the next is asked too. Three slots by default, and for a transfer up to a quarter less.
+   * A node has three times as long to tell of a change of committee, so a shorter patience helps retired keys.
+   */
   patienceMs?: number;
   /** How long a call may take. By default 300 slots and at least two minutes, in which a transfer normally is final or expires. */
   timeoutMs?: number;
@@ -17,8 +20,10 @@ export interface Options {
   onFailure?: (api: string, failure: Error) => void;
   /** The hash of an epoch that has begun. Keys that were retired by then can forge no later height. */
   trustedHash?: string;
-  /** Called when a later epoch is seen to have begun. Keep both, for `readEpochs` and `trustedHash` at the next start. */
+  /** Called once a later epoch has begun, and no node has shown a rival. Keep both, for `readEpochs` and `trustedHash` at the next start. */
   onEpoch?: (epochsFile: Uint8Array, hash: string) => void;
+  /** Called when two changes to one epoch are proven, with the epochs file of each. Keep them in place of the above. */
+  onRival?: (epochsFiles: Uint8Array[]) => void;
 }
 
 type Rule = [expected: string, holds: (value: unknown) => boolean];
@@ -32,6 +37,7 @@ const RULES = new Map<string, Rule>([
   ["onFailure", FUNCTION],
   ["trustedHash", ["a string", (value) => typeof value === "string"]],
   ["onEpoch", FUNCTION],
+  ["onRival", FUNCTION],
 ]);
 
 function demand(holds: unknown, message: string): asserts holds {

@@ -105,7 +105,6 @@ export class Pages {
         throw hasCode(error, ["not_found"]) && !error.meaning ? new Problem("not_found", 0, NO_STATEMENTS) : error;
       });
     const transfers = items(page.transfers);
-    if (transfers.length) await this.tip.refreshEpochs();
     if (transfers.length) transfers.push(await this.ties.completeReceipt(api, transfers.pop()));
     for (const receipt of transfers.slice(0, -1)) await this.ties.tie(api, readObject(receipt).block);
     return inTurns(checkStatement(this.ties, this.address, from, { ...page, transfers }), api.signal);

@@ -5,7 +5,7 @@
 import type { Chain, Epoch } from "./chain.js";
 import type { Header } from "./formats.js";
 import { MOST_SILENCE_MS } from "./http.js";
-import { asOfLatest, isOverturnedBy, isRetiredBy, type Verifier } from "./retirement.js";
+import { isOverturnedBy, isRetiredBy } from "./retirement.js";
 import { boundaryAfter } from "./spans.js";
 import { stopwatch } from "./stopwatch.js";
 
@@ -14,12 +14,6 @@ const SLOTS_PER_BLOCK = 2;
 
 /** All clients of a chain share what they know of it. */
 const all = new WeakMap<Chain, Present>();
-
-/** With nobody to ask, every known change counts as begun, unless dates show that its boundary is yet to come. */
-export const offline = (chain: Chain): Verifier => ({
-  ...asOfLatest(chain),
-  isTooSoon: (certified) => Present.of(chain).isBoundaryToCome(certified),
-});
 
 export class Present {
   #begun = 0;
@@ -65,9 +59,9 @@ export class Present {
     this.#begun = Math.max(this.#begun, number);
   }
 
-  /** A node has just shown the latest change. One that lies could as well have hidden it. */
-  onLearned(): void {
-    this.#grant(this.#spanMs(this.#mostSlots));
+  /** A node has shown the latest change, when asked `ageMs` ago. One that lies could as well have hidden it. */
+  onLearned(ageMs: () => number): void {
+    this.#grant(this.#spanMs(this.#mostSlots), ageMs);
   }
 
   /**
@@ -79,12 +73,6 @@ export class Present {
       const leftMs = this.#spanMs(Math.min(SLOTS_PER_BLOCK * blocksLeft, this.#mostSlots)) - ageMs;
       if (leftMs > this.#leftMs) this.#grant(leftMs);
     }
-  }
-
-  /** Whether only the latest change retires its signers, and by those dates there has not been time for the blocks up to it. */
-  isBoundaryToCome(certified: Header): boolean {
-    if (isRetiredBy(this.chain.epochAt(certified.slot), this.begun)) return false;
-    return this.#trueDates(certified).some((it) => it.ageMs < it.blocksLeft * this.begun.parameters.slot_ms);
   }
 
   #trueDates(certified: Header): { ageMs: number; blocksLeft: number }[] {
@@ -128,9 +116,9 @@ export class Present {
     return SLOTS_PER_BLOCK * boundaryAfter(this.chain, this.begun, 1);
   }
 
-  #grant(grantedMs: number): void {
+  #grant(grantedMs: number, elapsedMs = stopwatch()): void {
     const epoch = this.chain.epochs.at(-1)!;
-    this.#grace = { epoch, elapsedMs: stopwatch(), grantedMs, mostMs: grantedMs, isAgreed: false };
+    this.#grace = { epoch, elapsedMs, grantedMs, mostMs: grantedMs, isAgreed: false };
   }
 
   #limit(slots: number): void {

@@ -57,21 +57,19 @@ export interface Verifier {
   present(): Epoch;
   /** Whether hashes tie the block that this untrusted JSON has certificates for. */
   hasTied?(finality: unknown): boolean;
-  /** Whether the present epoch was only taken for that, and is yet to begin by the date of a `certified` header. */
-  isTooSoon?(certified: Header): boolean;
+  /** Online, whether a lease has been held since that JSON came. */
+  hasLeased?(finality: unknown): boolean;
 }
 
 /** Whether good certificates prove the `certified` header. `finality` is the untrusted JSON that holds them. */
-export const believes = (verifier: Verifier, certified: Header, finality?: unknown): boolean =>
-  verifier.hasTied?.(finality) ||
-  !isRetiredBy(verifier.chain.epochAt(certified.slot), verifier.present()) ||
-  (verifier.isTooSoon?.(certified) ?? false);
+export const believes = (verifier: Verifier, certified: Pick<Header, "slot">, finality?: unknown): boolean =>
+  verifier.hasTied?.(finality) || !isRetiredBy(verifier.chain.epochAt(certified.slot), verifier.present());
 
 /** No honest validator attests to a false snapshot, so there are no honest signatures to complete. */
 export const believesSnapshot = (verifier: Verifier, { slot }: Header): boolean =>
   !isOverturnedBy(verifier.chain.epochAt(slot), verifier.present());
 
-/** Every known change counts as begun, so what passes needs no renewal. */
+/** For checks with nobody to ask. Every known change counts as begun, so no verdict rests on a clock. */
 export const asOfLatest = (chain: Chain): Verifier => ({ chain, present: () => chain.epochs.at(-1)! });
 
 /** It believes retired keys too. That is enough only where something else ties the block to the present. */

@@ -4,8 +4,7 @@ import { checkChain, type Chain } from "./chain.js";
 import { bool, items, readObject, string, struct } from "./codec.js";
 import { ensure } from "./errors.js";
 import { Address, type Receipt } from "./formats.js";
-import { offline } from "./present.js";
-import type { Verifier } from "./retirement.js";
+import { asOfLatest, type Verifier } from "./retirement.js";
 import { atOnce, type Steps } from "./steps.js";
 import { checkReceipt } from "./verify.js";
 
@@ -58,4 +57,4 @@ export function* checkStatement(verifier: Verifier, address: string, from: strin
 
 /** Checks that no transfer is false, another account's, or outside `from` to `next`. It cannot see one left out. */
 export const verifyStatement = (chain: Chain, address: string, from: string, json: unknown): Statement =>
-  atOnce(checkStatement(offline(checkChain(chain)), address, from, json));
+  atOnce(checkStatement(asOfLatest(checkChain(chain)), address, from, json));

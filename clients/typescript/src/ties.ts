@@ -1,4 +1,4 @@
-// The one door for the blocks that nodes send. One that only retired keys have certified passes once hashes tie it to
+// The one door for the blocks that nodes send. None passes without a lease. One that only retired keys have certified passes once hashes tie it to
 // the present: a path to a root of history, or else the headers up to a later committee's block.
 
 import { Ancestry } from "./ancestry.js";
@@ -9,6 +9,7 @@ import { ensure, Invalid, Problem, Unanswered } from "./errors.js";
 import type { Question } from "./failover.js";
 import { FinalityProof, type BlockId, type Header } from "./formats.js";
 import type { Api } from "./http.js";
+import type { Leases } from "./lease.js";
 import type { Present } from "./present.js";
 import { asOfLatest, believes, bySignatures, isRetiredBy, type Verifier } from "./retirement.js";
 import { inTurns } from "./steps.js";
@@ -31,10 +32,15 @@ export class Ties implements Verifier {
   readonly chain: Chain;
   /** The JSON of the certificates whose blocks are tied, for as long as a caller holds it. */
   readonly #tied = new WeakSet<object>();
+  /** Likewise, of those that came before a lease. */
+  readonly #leased = new WeakSet<object>();
   /** By the height of their tops. */
   readonly #ancestries = new Map<number, Ancestry>();
 
-  constructor(readonly stretches: Stretches) {
+  constructor(
+    readonly stretches: Stretches,
+    readonly leases: Leases,
+  ) {
     this.chain = stretches.chain;
   }
 
@@ -48,6 +54,10 @@ export class Ties implements Verifier {
 
   hasTied(finality: unknown): boolean {
     return this.#tied.has(finality as object);
+  }
+
+  hasLeased(finality: unknown): boolean {
+    return this.#leased.has(finality as object);
   }
 
   /** Makes the `proof` that `api` sent whole, and ties it. The caller must still check it, with this as the verifier. */
@@ -69,10 +79,14 @@ export class Ties implements Verifier {
     return { ...answer, proof: await this.complete(api, answer.proof) };
   }
 
-  /** Ties the block that an unchecked `proof` has certificates for, if it needs that. */
+  /** Waits for a lease, and ties the block that an unchecked `proof` has certificates for, if it needs that. */
   async tie(source: Api, proof: unknown): Promise<void> {
-    const [certified, { finality }, present] = [lastHeaderOf(proof), readObject(proof), this.#present.epoch];
-    if ("history" in readObject(finality) || believes(this, certified, finality)) return;
+    const [certified, { finality }] = [lastHeaderOf(proof), readObject(proof)];
+    const isPath = "history" in readObject(finality);
+    await this.leases.take(source.signal);
+    this.#leased.add(finality as object);
+    if (isPath || believes(this, certified, finality)) return;
+    const present = this.#present.epoch;
     // Only a holder of keys can make us look.
     await inTurns(
       checkProof(bySignatures(this.chain), { header: certified, descendants: [], finality }),
@@ -86,6 +100,9 @@ export class Ties implements Verifier {
     const found = await this.#fromAny(height, byPath, byHeaders, source.url, source.signal).catch((error) => {
       throw error instanceof Unanswered ? new Problem("untied", 0, UNTIED) : error;
     });
+    // The tie has come later than that lease, and its own signers may have retired since.
+    await this.leases.take(source.signal);
+    if (isRetiredBy(present, this.#present.epoch)) return this.tie(source, proof);
     ensureSame(this.chain, certified, found);
     this.#tied.add(finality as object);
   }
@@ -119,6 +136,8 @@ export class Ties implements Verifier {
       return (await this.#ancestry(api, height, latest)).prove(api, height);
     };
     const renewed = await this.#fromAny(height, (api) => this.#path(api, height), byHeaders, first, signal);
+    await this.leases.take(signal);
+    if (!passesOffline(this.chain, renewed)) return this.renew(header, signal, first, mostHeaders);
     ensureSame(this.chain, header, this.chain.blockId(renewed.header));
     // The caller may change it, and an ancestry shares its headers.
     return FinalityProof.read(renewed);

@@ -2,17 +2,17 @@
 
 import { epochOf, type Chain } from "./chain.js";
 import { u64 } from "./codec.js";
-import { Deadline, sleep, Turns, unlessAborted } from "./deadline.js";
+import { sleep, Turns } from "./deadline.js";
 import { ensure, hasCode, Problem } from "./errors.js";
 import type { Validators } from "./failover.js";
 import type { Header } from "./formats.js";
 import type { Api, Json } from "./http.js";
 import type { Epochs } from "./learning.js";
+import { Leases } from "./lease.js";
 import { bySignatures } from "./retirement.js";
 import { Shared } from "./sharing.js";
 import { inTurns } from "./steps.js";
 import { ABRIDGED, gapIn } from "./stretches.js";
-import { EpochSurvey } from "./epoch-survey.js";
 import { beatMs, blocksIn, firstHeightFor, msBetween } from "./spans.js";
 import { checkProof } from "./verify.js";
 
@@ -52,7 +52,7 @@ export class Tip {
   readonly #headers = new Map<number, Header>();
   /** By URL, the highest block that it has proven for a statement, and the queue of those who need a higher one. */
   readonly #followers = new Map<string, { height: number; turns: Turns }>();
-  readonly #survey: EpochSurvey;
+  readonly leases: Leases;
   /** Those who sign within one slot need no later height than the first of them. */
   readonly #forSigning: Shared<Survey>;
 
@@ -61,7 +61,10 @@ export class Tip {
     readonly validators: Validators,
     readonly epochs: Epochs,
   ) {
-    this.#survey = new EpochSurvey(validators, epochs, (api) => this.status(api));
+    this.leases = new Leases(validators, epochs, {
+      isNews: (status) => epochs.isNews(status) || this.#tellsOfStart(status),
+      check: (api, status) => this.#onStatus(api, status),
+    });
     this.#forSigning = new Shared((signal) => this.refresh(signal), chain.genesis.parameters.slot_ms);
   }
 
@@ -80,30 +83,7 @@ export class Tip {
     this.epochs.note(header);
     const epoch = epochOf(header.slot);
     if (header.height > (this.#headers.get(epoch)?.height ?? 0)) this.#headers.set(epoch, structuredClone(header));
-  }
-
-  /** Has the wait of `refreshEpochs` pass while a payment is signed and made. */
-  beginSurvey(): void {
-    this.#survey.begin();
-  }
-
-  /** Comes before one node's proof is believed. */
-  refreshEpochs(): Promise<void> {
-    return this.#survey.ifDue();
-  }
-
-  /** The same for a receipt that may be old. Its proof tells of no later change, so even a client's only node is asked. */
-  async refreshEpochsAt(api: Api): Promise<void> {
-    if (this.validators.count > 1) return this.refreshEpochs();
-    const wait = new Deadline(this.validators.options.patienceMs, api.signal);
-    await Promise.allSettled([this.status(this.validators.api(api.url, wait.signal))]);
-    wait.abort();
-  }
-
-  /** The same for a transfer's receipt, which a silent node must not keep until the call that `began` then has timed out. */
-  async refreshEpochsInTime(began: number): Promise<void> {
-    const wait = new Deadline(Math.max(0, began + 0.75 * this.validators.options.timeoutMs - performance.now()));
-    await Promise.race([this.refreshEpochs(), sleep(Infinity, wait.signal)]).finally(() => wait.abort());
+    if (this.leases.isHeld) this.epochs.confirm();
   }
 
   /** A node's status, once the epochs that it tells of are known, and proven to have begun if it says so. */
@@ -115,9 +95,15 @@ export class Tip {
 
   async #onStatus(api: Api, status: Json): Promise<void> {
     await this.epochs.onStatus(api, status);
+    if (this.#tellsOfStart(status)) await this.#prove(api, u64.read(status.height));
+  }
+
+  /** Whether a status says that another committee has begun than is proven. */
+  #tellsOfStart({ epoch, height }: Json): boolean {
     const [latest, { begun }] = [this.chain.epochs.at(-1)!, this.epochs.present];
-    const isNews = latest.committee.id !== begun.committee.id && Number(status.height) >= latest.firstHeight;
-    if (isNews && status.epoch === latest.number) await this.#prove(api, u64.read(status.height));
+    return (
+      latest.committee.id !== begun.committee.id && epoch === latest.number && Number(height) >= latest.firstHeight
+    );
   }
 
   /** An answer with no proof does not show which chain it is about. */
@@ -127,6 +113,8 @@ export class Tip {
     });
     if (status.chain_id !== this.chain.id) throw new Error("it serves another chain");
     await this.#onStatus(api, status);
+    // The caller may go on to read the chain's currency.
+    if (this.chain.hasUnconfirmedEpochs) await this.leases.take(api.signal);
   }
 
   /** On the node's word, no block that was final anywhere before this request is above the height that it gives. */
@@ -148,7 +136,11 @@ export class Tip {
     if (height <= follower.height) return;
     const giveBack = await follower.turns.take(api.signal);
     try {
-      if (height > follower.height) follower.height = await this.#prove(api, height);
+      if (height <= follower.height) return;
+      const header = (await this.#prove(api, height))!;
+      await this.leases.take(api.signal);
+      this.chain.checkPlace(header);
+      follower.height = header.height;
     } finally {
       giveBack();
     }
@@ -176,7 +168,6 @@ export class Tip {
 
   /** The last height for a transfer that is signed now. */
   async expiry(signal?: AbortSignal): Promise<number> {
-    this.beginSurvey();
     const { sightings, isMajority } = await this.#forSigning.get(signal);
     const missedMs = ({ came, datedAgeMs }: Sighting) => {
       const sinceMs = performance.now() - came;
@@ -193,22 +184,32 @@ export class Tip {
    * proof too. A node is current if its block is dated about now, or else once it has passed a barrier.
    */
   refresh(signal?: AbortSignal): Promise<Survey> {
-    return this.validators.inTime((signal) => this.#refresh(signal, false), signal);
+    return this.#refreshUnderLease(false, signal);
   }
 
-  /** Like `refresh`, for a height that is an answer in itself, which retired keys must not give. */
+  /** Like `refresh`, and gives the floor. */
   async height(signal?: AbortSignal): Promise<number> {
-    await this.validators.inTime(async (signal) => {
-      await unlessAborted(this.refreshEpochs(), signal);
-      await this.#refresh(signal, false);
-    }, signal);
+    await this.refresh(signal);
     return this.floor;
   }
 
-  /** Like `refresh`, and gives the floor. It fails unless some node is current, so the epochs are current too. */
+  /** Likewise, but it fails unless some node is current, so the epochs are current too. */
   async current(signal?: AbortSignal): Promise<number> {
-    await this.validators.inTime((signal) => this.#refresh(signal, true), signal);
+    await this.#refreshUnderLease(true, signal);
     return this.floor;
+  }
+
+  /** The heights are asked for beside the lease, and again if it has changed whose word counts. */
+  #refreshUnderLease(needsCurrent: boolean, signal?: AbortSignal): Promise<Survey> {
+    const knowledge = () => `${this.chain.epochs.length} ${this.epochs.leastHeight}`;
+    return this.validators.inTime(async (signal) => {
+      for (;;) {
+        this.leases.prepare();
+        const [known, survey] = [knowledge(), await this.#refresh(signal, needsCurrent)];
+        await this.leases.take(signal);
+        if (known === knowledge()) return survey;
+      }
+    }, signal);
   }
 
   async #refresh(signal: AbortSignal, needsCurrent: boolean): Promise<Survey> {
@@ -258,11 +259,7 @@ export class Tip {
       isMajority = await this.validators.survey(confirm, signal);
     }
     if (needsCurrent && !isCurrent) await this.validators.ask(confirm, signal);
-    // A slow node may have shown a rival, or that a quick one's signers had retired.
-    this.chain.checkNoRival();
-    const kept = sightings.filter(({ height }) => height <= this.floor);
-    ensure(kept.length, "WrongEpoch", "only retired keys have proven a height");
-    return { sightings: kept, isMajority };
+    return { sightings, isMajority };
   }
 
   /** Whether a node says that its last block is not dated now. That has no proof, and only sets the order of requests. */
@@ -280,10 +277,10 @@ export class Tip {
   }
 
   /**
-   * Proves a height that another answer from this URL has named, and gives the height proven. That answer may have been
+   * Proves a height that another answer from this URL has named, and gives the header. That answer may have been
    * another node's, so this one may not have the block yet. `isNeedless` saves the pairing if others were quicker.
    */
-  async #prove(api: Api, height: number, isNeedless = () => false): Promise<number> {
+  async #prove(api: Api, height: number, isNeedless = () => false): Promise<Header | undefined> {
     const path = `/v1/blocks/${height}?transfers=false&${ABRIDGED}`;
     const { proof } = await api.request(path).catch(async (error) => {
       if (!hasCode(error, ["not_found"])) throw error;
@@ -295,12 +292,12 @@ export class Tip {
         });
     });
     await this.epochs.cover(api, proof);
-    if (isNeedless()) return height;
+    if (isNeedless()) return undefined;
     // A height needs no tie: the keys that sign it are honest, or else their boundary has passed.
     const { header } = await inTurns(checkProof(bySignatures(this.chain), gapIn(proof)?.end ?? proof), api.signal);
     ensure(header.height >= height, "WrongBlock", `this block is not at height ${height}`);
     this.note(header);
-    return header.height;
+    return header;
   }
 
   /** How far above a height a transfer expires, if the chain has gone on for `missedMs` since. */

@@ -9,8 +9,7 @@ import { Address, BalanceProof, Certificate, FinalityProof, Hash, Header, Manife
 import { Transfer, Vote, type Aggregate, type Block, type BlockId, type Claim, type Finality } from "./formats.js";
 import type { SnapshotCertificate } from "./formats.js";
 import { checkHistory, checkInclusion, checkPage, growTree } from "./merkle.js";
-import { offline } from "./present.js";
-import { believes, believesSnapshot, bySignatures, type Verifier } from "./retirement.js";
+import { asOfLatest, believes, believesSnapshot, bySignatures, type Verifier } from "./retirement.js";
 import { atOnce, type Steps } from "./steps.js";
 
 function requirements(claim: Claim): { percent: bigint; vote: Vote; fallback?: Vote } {
@@ -45,7 +44,15 @@ const MOST_PASSED = 1024;
 /** Whole certificates, not blocks, so that a forged proof of a final block still fails. The oldest come first. */
 const passedOn = new WeakMap<Chain, Set<string>>();
 
+/** Proves a certificate's claim. If its signers have retired, the check is `Untied`, for they could sign any. */
 export function verifyCertificate(chain: Chain, json: unknown): Certificate {
+  const certificate = checkSignedCertificate(chain, json);
+  ensureBelieved(believes(asOfLatest(chain), { slot: slotOf(certificate.claim) }));
+  return certificate;
+}
+
+/** Retired keys pass too. */
+export function checkSignedCertificate(chain: Chain, json: unknown): Certificate {
   checkChain(chain).checkNoRival();
   const [certificate, passed] = [Certificate.read(json), passedOn.get(chain) ?? new Set<string>()];
   const whole = JSON.stringify(certificate);
@@ -123,7 +130,10 @@ export function* checkProof(verifier: Verifier, json: unknown): Steps<FinalityPr
 
 /** `proof` is what has been read of `json`. */
 function passDoor(verifier: Verifier, proof: FinalityProof, json: unknown): void {
-  if (!("history" in proof.finality)) ensureBelieved(believes(verifier, certifiedBy(proof), readObject(json).finality));
+  const { finality } = readObject(json);
+  verifier.chain.checkNoRival();
+  if (verifier.hasLeased?.(finality) === false) throw new Error("a node's proof was checked without a lease");
+  if (!("history" in proof.finality)) ensureBelieved(believes(verifier, certifiedBy(proof), finality));
 }
 
 /** From the certificates backwards, so that nothing is read or hashed beyond the first thing that is false. */
@@ -134,7 +144,7 @@ function* checkSignedProof(chain: Chain, json: unknown): Steps<FinalityProof> {
   let header = headerAt(unread.length - 1);
   if ("history" in proof.finality) checkHistory(chain, proof.finality.history, header.height);
   linked(chain, header, block);
-  for (const certificate of certificates) verifyCertificate(chain, certificate);
+  for (const certificate of certificates) checkSignedCertificate(chain, certificate);
   for (let place = unread.length - 1; place >= 0; place--) {
     proof.descendants.push(header);
     header = parentOf(chain, header, headerAt(place - 1));
@@ -156,7 +166,7 @@ export function* checkAncestors(chain: Chain, child: Header, unread: unknown[]):
 
 /** Proves that the block `header` is final. */
 export const verifyProof = (chain: Chain, json: unknown): FinalityProof =>
-  atOnce(checkProof(offline(checkChain(chain)), json));
+  atOnce(checkProof(asOfLatest(checkChain(chain)), json));
 
 export function* checkReceipt(verifier: Verifier, json: unknown, awaitedId?: string): Steps<Receipt> {
   const [{ chain }, fields] = [verifier, readObject(json)];
@@ -185,7 +195,7 @@ export function verifyReceipt(
   const notBefore = wanted.length > 1 ? u64.read(wanted[1]) : 0;
   const receipt = atOnce(checkReceipt(bySignatures(chain), json, awaitedId));
   ensure(receipt.block.header.height >= notBefore, "WrongBlock", `this receipt is before height ${notBefore}`);
-  passDoor(offline(chain), receipt.block, receipt.block);
+  passDoor(asOfLatest(chain), receipt.block, receipt.block);
   return receipt;
 }
 
@@ -205,7 +215,7 @@ export function* checkBlock(verifier: Verifier, height: number, json: unknown): 
 
 /** Proves that these are all the transfers of the final block at `height`. */
 export const verifyBlock = (chain: Chain, height: number, json: unknown): Block =>
-  atOnce(checkBlock(offline(checkChain(chain)), u64.read(height), json));
+  atOnce(checkBlock(asOfLatest(checkChain(chain)), u64.read(height), json));
 
 export type SlotOutcome = { status: "final" | "skipped"; proof: FinalityProof };
 
@@ -219,13 +229,13 @@ export function* checkSlot(verifier: Verifier, slot: number, json: unknown): Ste
 
 /** Works out a slot's irrevocable outcome from a proof. */
 export const verifySlot = (chain: Chain, slot: number, json: unknown): SlotOutcome =>
-  atOnce(checkSlot(offline(checkChain(chain)), u64.read(slot), json));
+  atOnce(checkSlot(asOfLatest(checkChain(chain)), u64.read(slot), json));
 
 export type ProvenBalance = { balance: bigint; height: number; proof: BalanceProof };
 
 /** Proves what `address` held at the `height` of a snapshot. It is up to you to see that this is recent enough. */
 export const verifyBalance = (chain: Chain, address: string, json: unknown): ProvenBalance =>
-  checkBalance(offline(checkChain(chain)), address, json);
+  checkBalance(asOfLatest(checkChain(chain)), address, json);
 
 export function checkBalance(verifier: Verifier, address: string, json: unknown): ProvenBalance {
   const [{ chain }, wanted, proof] = [verifier, Address.read(address), BalanceProof.read(json)];

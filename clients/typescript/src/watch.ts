@@ -49,7 +49,6 @@ export class Watchlist {
       const began = performance.now();
       const page = await this.#fetch(api.sparing().inBackground(), from);
       const waitedMs = performance.now() - began;
-      await this.tip.refreshEpochs();
       const block = await this.ties.complete(api, page.block);
       const checked = await inTurns(this.#check(from, { ...page, block }), api.signal);
       return { checked, waitedMs, url: api.url };

@@ -3,7 +3,8 @@
 import assert from "node:assert/strict";
 import { test, type TestContext } from "node:test";
 import * as library from "../src/index.js";
-import { readVectors, serve } from "./harness.js";
+import { readVectors } from "./harness.js";
+import { balancer, UP } from "./nodes.js";
 
 const { Account, Chain, Client, addressOf, keyOf, ...offline } = library as any;
 const vectors = await readVectors();
@@ -15,8 +16,7 @@ const { receiver } = payment;
 const receipt = vectors.receipts[0].input;
 const MALFORMED = { check: "Malformed" };
 
-const node = (context: TestContext) =>
-  serve(context, (_, response) => void response.setHeader("content-type", "application/json").end('{"height":0}'));
+const node = (context: TestContext) => balancer(context, [() => [200, { ...UP, height: 0 }]]);
 const connect = async (context: TestContext) => new Client(chain, [await node(context)], { timeoutMs: 20_000 });
 
 test("an amount is signed exactly, or refused", async (context) => {

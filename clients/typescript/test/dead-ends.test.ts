@@ -11,7 +11,19 @@ import { Client } from "../src/index.js";
 import { leaf } from "../src/merkle.js";
 import { inBatches } from "../src/pipeline.js";
 import { serve } from "./harness.js";
-import { balancer, chain, frozen, nodeAt, NOT_FOUND, PAID_AT, payer, receipt, transfer, type Node } from "./nodes.js";
+import {
+  balancer,
+  chain,
+  frozen,
+  nodeAt,
+  NOT_FOUND,
+  PAID_AT,
+  payer,
+  receipt,
+  transfer,
+  UP,
+  type Node,
+} from "./nodes.js";
 import { fastFinal } from "./secrets.js";
 
 const LIMIT = { timeout: 40_000 };
@@ -28,7 +40,7 @@ async function paying(context: TestContext, cutOff = 0) {
     const body = await text(request);
     node.transfers += body.split("\n").length - 1;
     response.setHeader("content-type", "application/x-ndjson");
-    if (request.method === "GET") return response.end(lines({ height: 60 }));
+    if (request.method === "GET") return response.end(lines({ ...UP, height: 60 }));
     if (++node.batches > cutOff) return response.end(PAID);
     const beating = setInterval(() => response.write(lines({ type: "heartbeat", height: 10 })), 50);
     return response.on("close", () => clearInterval(beating));
@@ -72,7 +84,7 @@ async function payingAll(context: TestContext) {
   node.url = await serve(context, async (request, response) => {
     const sent = (await text(request)).split("\n").slice(0, -1);
     response.setHeader("content-type", "application/x-ndjson");
-    if (request.method === "GET") return response.end(lines({ height: 60 }));
+    if (request.method === "GET") return response.end(lines({ ...UP, height: 60 }));
     for (const paid of sent.map((line): Transfer => JSON.parse(line))) {
       const height = ++node.transfers;
       const header = { ...receipt.block.header, slot: height, height, root: leaf(paid) };
@@ -173,7 +185,7 @@ test("a source that fails to close does not end the process", LIMIT, async (cont
 test("a till goes on offering while no barrier passes", LIMIT, async (context) => {
   let offers = 0;
   const node: Node = (url, request) => {
-    if (request.method === "GET") return frozen(url, request);
+    if (request.method === "GET") return (url.pathname === "/v1/status" ? nodeAt(60) : frozen)(url, request);
     return offers++ ? nodeAt(60)(url, request) : [422, { code: "insufficient_funds" }];
   };
   const till = new Client(chain, [await balancer(context, [node])], { till: true, patienceMs: 60_000 });
@@ -221,6 +233,7 @@ test("a batch does not wait for its last block at a node that says it is far bel
   const url = await serve(context, async (request, response) => {
     await text(request);
     response.setHeader("content-type", "application/x-ndjson");
+    if (request.url === "/v1/status") return void response.end(lines({ ...UP, height: 1 }));
     if (request.method === "GET") return void (waits.push(offers), end.abort());
     // That it has expired starts the audit, with no need to wait for a timeout.
     const height = ++offers < 3 ? 1 : 10_000;
@@ -264,7 +277,7 @@ test("a batch gets past a cut-off node that takes every other request", LIMIT, a
     const isCutOff = turn++ % 2 === 0;
     await text(request);
     response.setHeader("content-type", "application/x-ndjson");
-    if (request.method === "GET") return response.end(lines({ height: isCutOff ? 10 : 60 }));
+    if (request.method === "GET") return response.end(lines({ ...UP, height: isCutOff ? 10 : 60 }));
     if (!isCutOff) return response.end(PAID);
     const beat = () => response.write(lines({ type: "heartbeat", height: 10 }));
     const beating = setInterval(beat, 50);

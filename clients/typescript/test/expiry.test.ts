@@ -9,6 +9,7 @@ import { hash } from "../src/crypto.js";
 import { Account, Chain, Client, Expired, Unanswered, type Excerpt, type Options } from "../src/index.js";
 import { fingerprint, leaf } from "../src/merkle.js";
 import { readVectors, serve } from "./harness.js";
+import { UP } from "./nodes.js";
 import { fastFinal } from "./secrets.js";
 
 const vectors = await readVectors();
@@ -44,7 +45,8 @@ async function client(context: TestContext, senders: Sender[], options: Options 
     serve(context, async (request, response) => {
       const { pathname, searchParams } = new URL(request.url!, "http://validator");
       response.writeHead(request.method === "POST" ? 422 : 200, { "content-type": "application/json" });
-      if (!pathname.endsWith("/excerpts")) return response.end(JSON.stringify({ code: "expired", proof }));
+      if (!pathname.endsWith("/excerpts"))
+        return response.end(JSON.stringify({ ...UP, height: 0, code: "expired", proof }));
       const wanted = [...excerpts].filter(([height]) => height <= Number(searchParams.get("from"))).reverse();
       await send(
         wanted.map(([, excerpt]) => `${JSON.stringify(excerpt)}\n`),
@@ -117,6 +119,7 @@ test("a certified block that is no ancestor of the last proves no expiry, of one
     transfers: [],
   }));
   const linesFor = (path: string) => {
+    if (path === "/v1/status") return [{ ...UP, height: 2 }];
     if (path.includes("/excerpts")) return [second, first].map((header) => ({ header, page, index: 0, path: [] }));
     if (path.startsWith("/v1/transfers")) return [{ type: "rejected", line: 1, code: "expired" }];
     return [path.startsWith("/v1/blocks/1") ? forged : last];

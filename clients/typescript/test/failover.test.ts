@@ -6,6 +6,7 @@ import { test, type TestContext } from "node:test";
 import { setTimeout as sleep } from "node:timers/promises";
 import { Account, Chain, Client, Unanswered, type Options } from "../src/index.js";
 import { readVectors, serve } from "./harness.js";
+import { UP } from "./nodes.js";
 
 /** Gives the HTTP status and the body of the answer to a path. */
 type Script = (path: string) => Promise<[number, unknown]>;
@@ -15,7 +16,7 @@ const chain = new Chain(vectors.genesis, vectors.chain_id);
 const receipt = vectors.receipts[0].input;
 const { height } = receipt.block.header;
 
-const honest: Script = async () => [200, { height, proof: receipt.block, status: "final", receipt }];
+const honest: Script = async () => [200, { ...UP, height, proof: receipt.block, status: "final", receipt }];
 const paused: Script = () => new Promise(() => {});
 const isSubmit = (path: string) => path.split("?")[0] === "/v1/transfers";
 const isBarrier = (path: string) => path.split("?")[0] === "/v1/barrier";
@@ -32,7 +33,7 @@ async function client(context: TestContext, scripts: Script[], options: Options 
 }
 
 test("an old height loses to honest ones, however much sooner it comes", async (context) => {
-  const stale: Script = async () => [200, { height: 0 }];
+  const stale: Script = async () => [200, { ...UP, height: 0 }];
   const slow: Script = (path) => sleep(150).then(() => honest(path));
   const hasty = { patienceMs: 50 };
   assert.equal(await (await client(context, [stale, slow, slow, slow], hasty)).height(), height);
@@ -40,15 +41,15 @@ test("an old height loses to honest ones, however much sooner it comes", async (
 });
 
 test("one that is catching up makes no majority with a liar", async (context) => {
-  const stale: Script = async () => [200, { height: 0 }];
-  const restoring: Script = async () => [200, { height: 0, serving: false }];
+  const stale: Script = async () => [200, { ...UP, height: 0 }];
+  const restoring: Script = async () => [200, { ...UP, height: 0, serving: false }];
   const slow: Script = (path) => sleep(150).then(() => honest(path));
   assert.equal(await (await client(context, [stale, restoring, slow])).height(), height);
 });
 
 test("nor do those that say that they are cut off, even at a till", async (context) => {
   const cutOff: Script = async (path) =>
-    isBarrier(path) ? [503, { code: "catching_up" }] : [200, { height: 0, healthy: false }];
+    isBarrier(path) ? [503, { code: "catching_up" }] : [200, { ...UP, height: 0, healthy: false }];
   const slow: Script = (path) => sleep(150).then(() => honest(path));
   for (const till of [false, true]) {
     const patienceMs = till ? 5000 : 50;
@@ -58,14 +59,14 @@ test("nor do those that say that they are cut off, even at a till", async (conte
 
 test("a till does not wait out a silent one for want of a healthy one", async (context) => {
   const unhealthy: Script = async (path) =>
-    isBarrier(path) ? [503, { code: "catching_up" }] : [200, { height, proof: receipt.block, healthy: false }];
+    isBarrier(path) ? [503, { code: "catching_up" }] : [200, { ...UP, height, proof: receipt.block, healthy: false }];
   const till = await client(context, [unhealthy, unhealthy, paused], { till: true, patienceMs: 50 });
   assert.equal(await till.height(AbortSignal.timeout(12_000)), height);
 });
 
 test("in a stall the unhealthy still give a height", async (context) => {
   const stalled: Script = async (path) =>
-    isBarrier(path) ? [503, { code: "catching_up" }] : [200, { height, proof: receipt.block, healthy: false }];
+    isBarrier(path) ? [503, { code: "catching_up" }] : [200, { ...UP, height, proof: receipt.block, healthy: false }];
   assert.equal(await (await client(context, [stalled, stalled, stalled])).height(), height);
 });
 
@@ -92,16 +93,16 @@ test("one that has failed is asked again while all others are silent", async (co
 
 test("a balance on another chain is passed over", async (context) => {
   const holding = (chain_id: string, balance: string): Script => {
-    return async () => [200, { chain_id, height, balance }];
+    return async () => [200, { ...UP, chain_id, height, balance }];
   };
   const reader = await client(context, [holding("00".repeat(32), "9"), holding(vectors.chain_id, "1")]);
   assert.equal((await reader.balance(receipt.transfer.payment.receiver)).balance, 1n);
 });
 
-test("a silent validator is waited for once, and neither to sign nor by a later payment", async (context) => {
+test("a silent validator is waited for once, and neither to sign again nor by a later payment", async (context) => {
   const merchant = await client(context, [paused, honest, honest], { patienceMs: 600_000 });
-  assert.ok((await merchant.expiry(AbortSignal.timeout(10_000))) > height);
   assert.equal(await merchant.height(), height);
+  assert.ok((await merchant.expiry(AbortSignal.timeout(10_000))) > height);
   assert.deepEqual(await merchant.submit(receipt.transfer, AbortSignal.timeout(10_000)), receipt);
 });
 
@@ -113,9 +114,10 @@ test("a silent node holds up only a client's first receipt", async (context) => 
   assert.deepEqual(await till.submit(receipt.transfer, AbortSignal.timeout(3_900)), receipt);
 });
 
-test("nor does it keep back a receipt that has come late until the call has timed out", async (context) => {
+test("a late receipt is undecided if its call's time ends first, and the next call does not wait anew", async (context) => {
   const late: Script = (path) => sleep(isSubmit(path) ? 5_000 : 0).then(() => honest(path));
-  const merchant = await client(context, [late, paused], { patienceMs: 60_000, timeoutMs: 9_000 });
+  const merchant = await client(context, [late, paused], { patienceMs: 4_000, timeoutMs: 9_000 });
+  await assert.rejects(merchant.submit(receipt.transfer), Unanswered);
   assert.deepEqual(await merchant.submit(receipt.transfer), receipt);
 });
 
@@ -124,7 +126,7 @@ test("a false balance is passed over for one that is proven", async (context) =>
   const [good, forged] = [named("an account"), named("another balance")];
   const scripts = [forged, good, good].map(({ input }): Script => async (path) => [
     200,
-    path.endsWith("/proof") ? input.proof : { height, balance: good.result, proof: receipt.block },
+    path.endsWith("/proof") ? input.proof : { ...UP, height, balance: good.result, proof: receipt.block },
   ]);
   const { balance } = await (await client(context, scripts)).provenBalance(good.input.address);
   assert.equal(balance, BigInt(good.result));
@@ -224,8 +226,7 @@ test("after a quick receipt, a late one is raced at three quarters of the patien
 });
 
 test("a liar's `pending` does not hold up the search for a block", async (context) => {
-  const lacking: Script = async (path) =>
-    path === "/v1/status" ? [200, { chain_id: chain.id }] : refusal("not_found");
+  const lacking: Script = async (path) => (path === "/v1/status" ? [200, UP] : refusal("not_found"));
   const reader = await client(context, [async () => refusal("pending"), lacking]);
   assert.equal(await reader.block(height + 1, AbortSignal.timeout(30_000)), undefined);
 });

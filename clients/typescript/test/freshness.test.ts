@@ -6,7 +6,7 @@ import { setTimeout as sleep } from "node:timers/promises";
 import { Client } from "../src/index.js";
 import { readVectors, TIMEOUT } from "./harness.js";
 import { balancer, chain, DATE_MS, frozen, nodeAt, NOT_FOUND, PAID_AT, payer, receipt, shop } from "./nodes.js";
-import { transfer, type Answer, type Node } from "./nodes.js";
+import { transfer, type Answer, UP, type Node } from "./nodes.js";
 
 const id = chain.transferId(transfer.payment);
 const ORDER = { receiver: shop, amount: 1n };
@@ -140,9 +140,9 @@ test("signing asks for a barrier only if the block is not dated now", async (con
 test("a node whose date is old proves one height for signing, after its barrier", async (context) => {
   const asked: string[] = [];
   const node: Node = (url, request) =>
-    asked.push(url.pathname) === 1 ? [200, { height: 58, unix_ms: DATE_MS }] : nodeAt(60)(url, request);
+    asked.push(url.pathname) <= 2 ? [200, { ...UP, height: 58, unix_ms: DATE_MS }] : nodeAt(60)(url, request);
   const { payment } = await new Client(chain, [await balancer(context, [node])], PATIENT).sign(payer, ORDER);
-  assert.deepEqual([payment.expires, asked], [210, ["/v1/status", "/v1/barrier", "/v1/blocks/60"]]);
+  assert.deepEqual([payment.expires, asked], [210, ["/v1/status", "/v1/status", "/v1/barrier", "/v1/blocks/60"]]);
 });
 
 test("a slow check of a current block does not make it old", async (context) => {
@@ -150,11 +150,11 @@ test("a slow check of a current block does not make it old", async (context) => 
   context.mock.method(Date, "now", () => nowMs);
   const asked: string[] = [];
   const node: Node = (url, request) => {
-    if (asked.push(url.pathname) === 2) nowMs += 5_000;
+    if (asked.push(url.pathname) === 3) nowMs += 5_000;
     return nodeAt(60)(url, request);
   };
   await new Client(chain, [await balancer(context, [node])], PATIENT).sign(payer, ORDER);
-  assert.deepEqual(asked, ["/v1/status", "/v1/blocks/60"]);
+  assert.deepEqual(asked, ["/v1/status", "/v1/status", "/v1/blocks/60"]);
 });
 
 test("without a majority, a height that is two seconds old takes nothing from a till's transfer", async (context) => {

@@ -26,6 +26,7 @@ export const readVectors = async () => ({
   history: await readJson(join(PROJECT, "docs/history-vectors.json")),
   requests: await readJson(join(PROJECT, "docs/request-vectors.json")),
   guardian: await readJson(join(PROJECT, "docs/guardian-vectors.json")),
+  lease: await readJson(join(PROJECT, "docs/lease-vectors.json")),
 });
 
 export async function serve(test: TestContext, listener: RequestListener): Promise<string> {

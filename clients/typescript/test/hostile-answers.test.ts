@@ -2,6 +2,7 @@
 
 import assert from "node:assert/strict";
 import { test, type TestContext } from "node:test";
+import { setTimeout as sleep } from "node:timers/promises";
 import { gzipSync } from "node:zlib";
 import { mostBytesAt, parse } from "../src/answers.js";
 import { Api } from "../src/http.js";
@@ -22,7 +23,7 @@ const padded = (context: TestContext, filling: string, times: number) =>
   zipped(context, gzipSync(`{"height":1,"padding":[${filling.repeat(times)}0]}`));
 
 test("a node whose answers cannot be unpacked holds up no call", HUNG, async (context) => {
-  const honest = () => balancer(context, [nodeAt(60)]);
+  const honest = () => balancer(context, [(url, request) => sleep(50).then(() => nodeAt(60)(url, request))]);
   const client = new Client(chain, [await honest(), await honest(), await zipped(context, BAD_GZIP)], {
     patienceMs: 300,
   });

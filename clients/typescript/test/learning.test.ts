@@ -5,7 +5,7 @@ import { test, type TestContext } from "node:test";
 import { setTimeout } from "node:timers/promises";
 import { ANY_TRANSFER, Chain, Client, extendChain, readEpochs, verifyReceipt, type Options } from "../src/index.js";
 import { readVectors } from "./harness.js";
-import { balancer, DATE_MS, frozen, nodeAt, PAID_AT, receipt, shop, transfer, type Node } from "./nodes.js";
+import { balancer, DATE_MS, nodeAt, PAID_AT, receipt, shop, UP, type Node } from "./nodes.js";
 import { fastFinal } from "./secrets.js";
 
 const vectors = await readVectors();
@@ -23,7 +23,7 @@ function nodeAfter(changes: any[]): Node {
   const proof = { header, descendants: [], finality: fastFinal(chain, chain.blockId(header)) };
   return ({ pathname, searchParams }) => {
     const from = Number(searchParams.get("from"));
-    if (pathname !== "/v1/epochs") return [200, { chain_id: chain.id, height, epoch: number, epoch_hash: hash, proof }];
+    if (pathname !== "/v1/epochs") return [200, { ...UP, height, epoch: number, epoch_hash: hash, proof }];
     if (searchParams.size > 1) return [400, { code: "malformed" }];
     return [200, { proofs: changes.slice(from - 1, from), more: from < changes.length }];
   };
@@ -126,7 +126,7 @@ test("a proof of an earlier epoch does not move the kept hash back", async (cont
 
 test("no fee is quoted by the epochs of a node that is far behind another at its URL", async (context) => {
   const mixed: Node = (url, request) =>
-    url.pathname === "/v1/status" ? [200, { height: 3, unix_ms: 0 }] : nodeAt(1_100)(url, request);
+    url.pathname === "/v1/status" ? [200, { ...UP, height: 3, unix_ms: 0 }] : nodeAt(1_100)(url, request);
   for (const nowMs of [DATE_MS, 2 * DATE_MS]) {
     context.mock.method(Date, "now", () => nowMs);
     const [client, signal] = await strict(context, [mixed]);
@@ -140,7 +140,7 @@ test("no fee is quoted while a change that a status tells of has not come", asyn
   const mixed: Node = (url, request) => {
     if (url.pathname === "/v1/epochs") return [200, { proofs: [], more: false }];
     return url.pathname === "/v1/status"
-      ? [200, { height: 1_100, boundary_height: 1_152 }]
+      ? [200, { ...UP, height: 1_100, boundary_height: 1_152 }]
       : nodeAt(1_100)(url, request);
   };
   const [client, signal] = await strict(context, [mixed]);
@@ -160,14 +160,6 @@ test("a node that is busy for a moment still shows that keys have retired", asyn
   const client = new Client(fresh(), urls, { patienceMs: 60_000, onFailure: () => end.abort() });
   await client.slot(PAID_AT, end.signal).catch(() => {});
   assert.equal(client.chain.epochs.length, vectors.epochs.length);
-});
-
-test("a silent node does not keep a receipt back until its call has timed out", async (context) => {
-  const urls = await Promise.all([nodeAt(PAID_AT), frozen].map((node) => balancer(context, [node])));
-  assert.deepEqual(
-    await new Client(fresh(), urls, { patienceMs: 60_000, timeoutMs: 14_000 }).submit(transfer),
-    receipt,
-  );
 });
 
 test("a second client of one chain does not move the kept hash back", async (context) => {

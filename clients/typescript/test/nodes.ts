@@ -9,6 +9,8 @@ import { fastFinal } from "./secrets.js";
 
 const vectors = await readVectors();
 export const chain = new Chain(vectors.genesis, vectors.chain_id);
+/** What a status must say for its node to be heard. */
+export const UP = { chain_id: chain.id, healthy: true };
 export const payer = new Account(vectors.keys.account_seed);
 export const shop: string = vectors.transfers[0].transfer.payment.receiver;
 export const transfer = chain.sign(payer, { ...vectors.transfers[0].transfer.payment, amount: "250" });

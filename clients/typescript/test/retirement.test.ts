@@ -2,7 +2,9 @@
 
 import assert from "node:assert/strict";
 import { test, type TestContext } from "node:test";
+import { hasCode } from "../src/errors.js";
 import { Client, epochsFile, readEpochs, verifyBlock, verifyProof, verifyReceipt } from "../src/index.js";
+import { verifyCertificate } from "../src/index.js";
 import { verifyBalance, verifySlot, verifyStatement, type Chain, type Options, type Receipt } from "../src/index.js";
 import { ANNOUNCED_AT, replaced, type Conduct } from "./replaced.js";
 
@@ -44,7 +46,7 @@ function readsOf({
   };
 }
 
-/** A client whose calls end with the first failure of its first node. */
+/** A client whose calls end with the first failure of its first node, other than being behind. */
 async function strict(
   context: TestContext,
   world: typeof rooted,
@@ -53,7 +55,8 @@ async function strict(
   options: Options = {},
 ) {
   const [urls, end] = [await Promise.all(conducts.map((it) => world.node(context, it))), new AbortController()];
-  const onFailure = (url: string, failure: Error) => url === urls[0] && end.abort(failure);
+  const onFailure = (url: string, failure: Error) =>
+    url === urls[0] && !hasCode(failure, ["catching_up"]) && end.abort(failure);
   return [new Client(chain, urls, { patienceMs: 60_000, onFailure, ...options }), end.signal] as const;
 }
 
@@ -63,6 +66,7 @@ test("offline, neither a true nor a forged receipt of retired keys is valid", ()
     verifyReceipt(rooted.fresh(), receipt);
     assert.throws(() => verifyReceipt(chain, receipt), { ...UNTIED, message: /client\.renew/ });
     assert.throws(() => verifyProof(chain, block), UNTIED);
+    assert.throws(() => verifyCertificate(chain, (block.finality as any).one_round), UNTIED);
     assert.throws(() => verifySlot(chain, block.header.slot, block), UNTIED);
     assert.throws(() => verifyBlock(chain, block.header.height, { proof: block, transfers: [transfer] }), UNTIED);
     const page = { transfers: [receipt], next: "99.0", more: true };
@@ -242,8 +246,7 @@ test("payments go on while a change is pending, and their receipts can be renewe
     conduct.height = ANNOUNCED_AT + 20;
     const [client, signal] = await strict(context, world, chain, [...conducts], { patienceMs: 1_000 });
     const receipt = await client.submit(world.receipt.transfer, signal);
-    if (world === slight) verifyReceipt(chain, receipt);
-    else assert.throws(() => verifyReceipt(chain, receipt), UNTIED);
+    assert.throws(() => verifyReceipt(chain, receipt), UNTIED);
     await assert.rejects(client.renew(receipt), { ...UNTIED, message: new RegExp(`height ${world.boundary + 1}`) });
     conduct.height = undefined;
     verifyReceipt(chain, await client.renew(receipt));
@@ -279,17 +282,13 @@ test("a small change from a file is pending only as long as its dates allow", as
   await assert.rejects(client.submit(world.forged.transfer, signal), { code: "untied" });
 });
 
-test("offline, a small change refuses no receipt while dates show its boundary to be yet to come", () => {
-  for (const [ageMs, leavers, passes] of [
-    [0, [SMALL], true],
-    [300_000, [SMALL], false],
-    [-300_000, [SMALL], false],
-    [0, [0, 1], false],
-  ] as const) {
-    const world = replaced(3, ANNOUNCED_AT + 10, Date.now() - ageMs, [...leavers]);
-    const check = () => verifyReceipt(world.knowing(), world.receipt);
-    if (passes) check();
-    else assert.throws(check, UNTIED);
+test("offline, an announced retirement refuses its committee's receipts, whatever the clock says", () => {
+  for (const ageMs of [0, 300_000, -300_000]) {
+    for (const leavers of [[SMALL], [0, 1]]) {
+      const world = replaced(3, ANNOUNCED_AT + 10, Date.now() - ageMs, leavers);
+      for (const receipt of [world.receipt, world.forged])
+        assert.throws(() => verifyReceipt(world.knowing(), receipt), UNTIED);
+    }
   }
 });
 

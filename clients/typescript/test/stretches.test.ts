@@ -19,6 +19,7 @@ const entry = { ...vectors.genesis.validators[0].entry, vote_key: bls.G2.Point.B
 entry.proof = sign(UnprovenEntry.bytes(entry), POSSESSION_TAG);
 const chain = new Chain({ ...vectors.genesis, validators: [{ stake: 1, entry }] });
 
+const UP = { chain_id: chain.id, healthy: true };
 const sample = vectors.receipts[0].input;
 const shop = sample.transfer.payment.receiver;
 const payer = new Account(vectors.keys.account_seed);
@@ -57,7 +58,7 @@ function node(context: TestContext, forged?: number): Promise<string> {
         : pathname.startsWith("/v1/slots")
           ? { status: "final", proof }
           : pathname === "/v1/status"
-            ? { height: headers.length }
+            ? { ...UP, height: headers.length }
             : { status: "final", receipt };
     response.end(JSON.stringify(answer));
   });
@@ -104,7 +105,7 @@ test("a till does not go on signing by one whose height has proved old", { timeo
       await sleep(delayMs);
       const header = headers[Number(/^\/v1\/blocks\/(\d+)/.exec(request.url!)?.[1]) - 1];
       response.setHeader("content-type", "application/json");
-      response.end(JSON.stringify(header ? { proof: finalAlone(header) } : { height: height() }));
+      response.end(JSON.stringify(header ? { proof: finalAlone(header) } : { ...UP, height: height() }));
     });
   let height = 0;
   const [stale, honest] = [await giving(0, () => 0), () => giving(200, () => height)];

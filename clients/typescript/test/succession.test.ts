@@ -26,7 +26,7 @@ test("a client takes a node's succession only on the way to its trusted hash", a
   readEpochs(chain, hexToBytes(file), hash);
   const header = { ...proof.block.succession, slot: 1e10 + 1, height: 9 };
   const last = { header, descendants: [], finality: fastFinal(chain, chain.blockId(header)) };
-  const status = { chain_id: chain.id, height: 9, epoch: 1, epoch_hash: hash, proof: last };
+  const status = { chain_id: chain.id, healthy: true, height: 9, epoch: 1, epoch_hash: hash, proof: last };
   const node: Node = ({ pathname }) => [200, pathname === "/v1/epochs" ? { proofs: [proof], more: false } : status];
   const url = await balancer(context, [node]);
   const end = new AbortController();
