@@ -325,10 +325,10 @@ export class Chain {
     return this.#signed(signer, payment, await signer.sign(this.#paymentMessage(payment)));
   }
 
-  /** @internal Likewise, but unlike an equal transfer of another run: by an `Account`'s signature, or else by the `nonce`. */
-  async signOwn(signer: Signer, fields: Unsigned, nonce?: number): Promise<Transfer> {
+  /** @internal Likewise, but an `Account`'s signature is unlike that of an equal transfer of another run. */
+  async signOwn(signer: Signer, fields: Unsigned): Promise<Transfer> {
     const payment = this.#paymentBy(signer, fields);
-    if (!isAccountOf(signer, payment.sender)) return this.signAsync(signer, { ...payment, nonce });
+    if (!isAccountOf(signer, payment.sender)) return this.signAsync(signer, payment);
     return this.#signed(signer, payment, Account.prototype.signHedged.call(signer, this.#paymentMessage(payment)));
   }
 

@@ -25,9 +25,14 @@ export function distinctExpiry(chain: Chain, payment: Payment, height: number): 
   }
 }
 
-/** A random nonce, if the blocks above `height` take one. */
-export function nonceAbove(chain: Chain, height: number): number | undefined {
-  if (chain.epochAtHeight(height + 1).parameters.protocol < 3) return undefined;
+/** Whether the blocks above `height` take a nonce. */
+export const allowsNonces = (chain: Chain, height: number): boolean =>
+  chain.epochAtHeight(height + 1).parameters.protocol >= 3;
+
+/** What tells an order or a request with a chosen reference from an equal one. */
+export function newNonce(chain: Chain, height: number): number {
+  const risk = "before protocol 3, another order with this reference could share its payment";
+  ensure(allowsNonces(chain, height), "OldProtocol", `${risk}: leave out the reference, or upgrade the chain`);
   return randomBytes(4).reduce((sum, byte) => sum * 256 + byte, 0) % NONCES;
 }
 

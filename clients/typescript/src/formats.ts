@@ -99,7 +99,7 @@ const paid = { sender: Address, receiver: Address, amount: money, reference: Ref
 const SpeltPayment = closed({ ...paid, expires: u64, nonce: option(u32) });
 const SignedPayment = struct({ ...paid, expires: wideU64 });
 
-/** A `nonce` tells apart equal payments of an outside signer. In bytes it is the upper bits of `expires`. */
+/** A `nonce` tells equal payments apart. In bytes it is the upper bits of `expires`. */
 export type Payment = Omit<Value<typeof SpeltPayment>, "nonce"> & { nonce?: number };
 export const Payment: Codec<Payment> = {
   read(json) {

@@ -4,10 +4,10 @@ import { Address } from "./address.js";
 import { checkChain, type Chain } from "./chain.js";
 import { string } from "./codec.js";
 import { ensure } from "./errors.js";
-import type { Payment } from "./formats.js";
+import { NONCES, type Payment } from "./formats.js";
 import { verifyReceipt } from "./verify.js";
 
-export interface PaymentRequest extends Omit<Payment, "sender" | "nonce"> {
+export interface PaymentRequest extends Omit<Payment, "sender"> {
   /** The id of the chain on which it is to be paid. */
   chain: string;
 }
@@ -19,6 +19,7 @@ const isBelow = (text: string, bits: bigint) => /^[1-9][0-9]{0,19}$/.test(text) 
 const FIELDS = {
   amount: (text: string) => isBelow(text, 64n),
   expires: (text: string) => isBelow(text, 53n),
+  nonce: (text: string) => text === "0" || (isBelow(text, 53n) && Number(text) < NONCES),
   reference: (text: string) => /^[0-9a-f]{32}$/.test(text),
   chain: (text: string) => /^[0-9a-f]{64}$/.test(text),
 };
@@ -44,16 +45,20 @@ export function readRequest(uri: string): PaymentRequest {
     return values.get(name)!;
   }
   const [amount, expires] = [field("amount"), Number(field("expires"))];
-  return { receiver: address, amount, expires, reference: field("reference"), chain: field("chain") };
+  const nonce = values.has("nonce") && { nonce: Number(field("nonce")) };
+  ensure(!nonce || expires < 2 ** 36, "Malformed", needs("nonce"));
+  return { receiver: address, amount, expires, ...nonce, reference: field("reference"), chain: field("chain") };
 }
 
 export function writeRequest(request: PaymentRequest): string {
-  const pairs = Object.keys(FIELDS).map((name) => `${name}=${request[name as Field]}`);
+  const pairs = (Object.keys(FIELDS) as Field[]).flatMap((name) =>
+    request[name] === undefined ? [] : `${name}=${request[name]}`,
+  );
   return `${SCHEME}${request.receiver}?${pairs.join("&")}`;
 }
 
 /** What is signed to pay a request on `chain`. */
-export function termsOf(chain: Chain, uri: string): Omit<Payment, "sender" | "nonce"> {
+export function termsOf(chain: Chain, uri: string): Omit<Payment, "sender"> {
   const { chain: id, ...terms } = readRequest(uri);
   ensure(id === chain.id, "OtherChain", `the request is for another chain, ${id}, whose money is not this one's`);
   return terms;

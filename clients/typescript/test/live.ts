@@ -211,7 +211,7 @@ export function liveSuite({ genesis, key, apis, follower, liar }: Network, signa
     async "any two officers of a cold wallet pay a request, once, and one alone signs nothing"() {
       const [keys, hot] = [makeKeys(["ana", "bo", "cy"], 2), stranger().address];
       await honest.submit(await honest.sign(alice, { receiver: addressOfWallet(keys[0]!), amount: 5000n }));
-      const uri = await honest.request({ receiver: hot, amount: 700n });
+      const uri = await honest.request({ receiver: hot, amount: 700n, reference: referenceOf("customer 7") });
       await fails(() => honest.payRequest(signerOf(keys.slice(2)), uri), "Error");
       for (const present of [keys.slice(0, 2), keys.slice(1)]) await honest.payRequest(signerOf(present), uri);
       equal((await honest.balance(hot)).balance, 700n);

@@ -4,9 +4,10 @@ import assert from "node:assert/strict";
 import { test, type TestContext } from "node:test";
 import { text } from "node:stream/consumers";
 import { Account, Chain, Client, referenceOf, type Receipt, type Signer, type Transfer } from "../src/index.js";
+import { readRequest } from "../src/index.js";
 import { leaf } from "../src/merkle.js";
 import { serve } from "./harness.js";
-import { chain as known, nodeAt, payer, proofAt, shop } from "./nodes.js";
+import { balancer, chain as known, nodeAt, payer, proofAt, shop } from "./nodes.js";
 import { fastFinal } from "./secrets.js";
 
 const order = { receiver: shop, amount: 250n, reference: referenceOf("tag 7") };
@@ -59,14 +60,37 @@ test("in one batch, a transfer and its copy share a receipt, and an equal one of
   assert.deepEqual(await outcomes([second]), ["Duplicate"]);
 });
 
-test("equal orders in one program are each paid, also with a signer of its own", async (context) => {
-  const outside: Signer = { address: payer.address, sign: async (message) => payer.sign(message) };
+const outside: Signer = { address: payer.address, sign: async (message) => payer.sign(message) };
+
+test("equal orders in one program are each paid", async (context) => {
+  const [{ paid, run }, chain] = [await ledger(context), fresh()];
+  const [one, other] = [run(chain), run(chain)];
+  await Promise.all([one, one, other].map(async (client) => client.submit(await client.sign(payer, order))));
+  assert.equal(paid.size, 3);
+});
+
+test("before protocol 3, what could share a payment with an equal order or request is refused", async (context) => {
+  const client = (await ledger(context)).run();
+  const unasked = { ...outside, sign: () => Promise.reject(new Error("it was asked to sign")) };
+  await assert.rejects(client.sign(unasked, order), { check: "OldProtocol" });
+  await assert.rejects(client.request(order), { check: "OldProtocol" });
+  const plain = { receiver: shop, amount: 250n };
+  await client.sign(outside, plain);
+  const uri = (await client.request(plain)).replace("&reference", "&nonce=7&reference");
+  await assert.rejects(client.payRequest(unasked, uri), { check: "FarExpiry" });
+});
+
+test("under protocol 3, equal orders and requests of separate programs never have one id", async (context) => {
+  const chain = new Chain({ ...known.genesis, protocol: 3 });
+  const url = await balancer(context, [() => [200, { chain_id: chain.id, healthy: true, height: 0 }]]);
+  const twice = <T>(call: (client: Client) => Promise<T>) =>
+    Promise.all([0, 1].map(() => call(new Client(chain.atGenesis(), [url]))));
   for (const signer of [payer, outside]) {
-    const [{ paid, run }, chain] = [await ledger(context), fresh()];
-    const [one, other] = [run(chain), run(chain)];
-    await Promise.all([one, one, other].map(async (client) => client.submit(await client.sign(signer, order))));
-    assert.equal(paid.size, 3);
+    const [one, other] = await twice(async (it) => chain.transferId((await it.sign(signer, order)).payment));
+    assert.notEqual(one, other);
   }
+  const requests = (await twice((it) => it.request(order))).map(readRequest);
+  assert.notEqual(requests[0]!.nonce, requests[1]!.nonce);
 });
 
 test("more equal orders than there are last heights are refused before they are signed", async (context) => {
