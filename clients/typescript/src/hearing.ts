@@ -13,7 +13,7 @@ export const PROOF_SLOTS = 24;
 /** After so many bad answers, a URL is asked at a slower pace. */
 const QUICK_TRIES = 3;
 /** With these, the fault is this machine's, and the node was never asked. */
-const OWN_FAULTS = ["EMFILE", "ENFILE", "EADDRNOTAVAIL", "ENOBUFS", "ENOMEM"];
+const OWN_FAULTS = ["EMFILE", "ENFILE", "ENOBUFS", "ENOMEM"];
 
 export interface StatusChecks {
   /** Whether it tells of a change, or of the start of an epoch, that is not proven yet. */

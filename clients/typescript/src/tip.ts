@@ -3,8 +3,8 @@
 import { epochOf, type Chain } from "./chain.js";
 import { u64 } from "./codec.js";
 import { sleep, Turns } from "./deadline.js";
-import { ensure, hasCode, Problem } from "./errors.js";
-import type { Validators } from "./failover.js";
+import { ensure, hasCode, Problem, Unanswered } from "./errors.js";
+import { LEAST_RETRY_MS, type Validators } from "./failover.js";
 import type { Header } from "./formats.js";
 import type { Api, Json } from "./http.js";
 import type { Epochs } from "./learning.js";
@@ -206,8 +206,13 @@ export class Tip {
       for (;;) {
         this.leases.prepare();
         const [known, survey] = [knowledge(), await this.#refresh(signal, needsCurrent)];
-        await this.leases.take(signal);
-        if (known === knowledge()) return survey;
+        try {
+          await this.leases.take(signal);
+          if (known === knowledge()) return survey;
+        } catch (error) {
+          if (signal.aborted || !(error instanceof Unanswered)) throw error;
+          await sleep(LEAST_RETRY_MS, signal);
+        }
       }
     }, signal);
   }

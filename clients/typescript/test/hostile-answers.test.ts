@@ -17,8 +17,12 @@ const JSON_TYPE = { "content-type": "application/json", "access-control-allow-or
 const BAD_GZIP = Buffer.concat([Buffer.from([0x1f, 0x8b, 8]), Buffer.alloc(200, 0xff)]);
 const TOO_LONG = { check: "Malformed", message: /too long/ };
 
+/** It sends the head and the body apart, as a proxy does that does not buffer. */
 const zipped = (context: TestContext, body: Buffer) =>
-  serve(context, (_, response) => void response.writeHead(200, { ...JSON_TYPE, "content-encoding": "gzip" }).end(body));
+  serve(context, (_, response) => {
+    response.writeHead(200, { ...JSON_TYPE, "content-encoding": "gzip" }).flushHeaders();
+    setTimeout(() => response.end(body), 10);
+  });
 const padded = (context: TestContext, filling: string, times: number) =>
   zipped(context, gzipSync(`{"height":1,"padding":[${filling.repeat(times)}0]}`));
 

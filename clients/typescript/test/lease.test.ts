@@ -80,6 +80,13 @@ test("nothing is signed by the height of quick forgers", TIMEOUT, async (context
   await assert.rejects(client.sign(signer, { receiver: shop, amount: 1 }), (known) => known === 2);
 });
 
+test("a survey that finds every node busy does not end a call that has time left", TIMEOUT, async (context) => {
+  const [node, busy]: Node[] = [serving(fresh()), () => [429, { code: "busy" }]];
+  // The survey asks first. The call's own three requests come before its next.
+  const url = await balancer(context, [busy!, node!, node!, node!, busy!, busy!, ...Array<Node>(99).fill(node!)]);
+  assert.equal(await new Client(fresh(), [url], { patienceMs: 6_000 }).height(), 1);
+});
+
 /** A forger's own history, and two honest nodes that are further away. */
 async function besideRival(context: TestContext, forgers: Chain): Promise<string[]> {
   const [forger, honest] = [serving(forgers), slowly(300, serving(afterChanges(1)))];
