@@ -1,5 +1,7 @@
-//! Adds our part of the excused members' shards to the volumes that were coded without them, as anyone waits to drop those, and to those
-//! that we have remade without them.
+//! Adds our part of the excused members' shards to the volumes that were coded without it, as anyone waits to drop those, and what
+//! we owe to those that have been dropped.
+//!
+//! No shard is given up here, for another's blocks may have gone on its word.
 
 use std::collections::VecDeque;
 use std::io;
@@ -8,6 +10,7 @@ use tidewater_chain::ValidatorId;
 use tidewater_rotor::{Time, Urn};
 
 use crate::calls::Calls;
+use crate::census::Census;
 use crate::context::Context;
 use crate::library::Library;
 use crate::maker::Maker;
@@ -17,26 +20,25 @@ use crate::{Space, Volume};
 
 /// It takes seconds to show that a peer is waiting, so this many volumes count from the one that it calls for.
 const AWAITED_AHEAD: Volume = 8;
-/// How many labels one step of the walk reads.
-const WALK_STEP: usize = 16;
 
 #[derive(Default)]
 pub(crate) struct Adopter {
     pub(crate) maker: Maker,
+    pub(crate) census: Census,
     calls: Calls,
     next: VecDeque<Volume>,
     look_at: Time,
-    /// The dropped volumes from this on have been walked through, since we last lacked any or excused nobody.
-    walked: Option<Volume>,
+    /// Whether the last volume in hand was owed, and not awaited.
+    was_owed: bool,
 }
 
-/// Whether our file of `volume` is otherwise complete, and has far too few of the vacant shards. It need not have our very part, which
-/// shifts whenever a member falls silent or returns.
+/// Whether our file of `volume` is otherwise complete, and lacks any of our present part. That shifts whenever a member falls silent or
+/// returns, and other shards will not do: they may be the very ones that our neighbours have.
 fn is_wanting(cx: &mut Context, shelf: &mut Shelf, volume: Volume) -> bool {
     let layout = cx.terms.layout(volume);
     !layout.adopted.is_empty()
         && shelf.finding(cx, volume).is_some()
-        && 4 * shelf.held(cx, volume).intersection(&layout.vacant).count() < 3 * layout.adopted.len()
+        && !layout.adopted.is_subset(&shelf.held(cx, volume))
 }
 
 /// The new file lies beside the old until it is whole, and has up to half as much again.
@@ -45,31 +47,6 @@ fn has_room(cx: &mut Context, volume: Volume) -> bool {
 }
 
 impl Adopter {
-    /// Gives the next dropped volume, from the newest down, for which peers have adopted and we have not. After a lost disk, its blocks
-    /// may have gone on the word of shards that we no longer have. The walk ends where the volumes from before the silence begin.
-    fn walk(&mut self, cx: &mut Context, library: &mut Library) -> Option<Volume> {
-        let dropped = cx.terms.volume_of(cx.disk.first());
-        let is_remaking =
-            library.shelf.lacking().range(..dropped).any(|it| !library.shelf.stuck().contains(it));
-        if is_remaking || library.shelf.surveyed() < dropped || !cx.terms.is_excusing() {
-            self.walked = None;
-            return None;
-        }
-        let walked = self.walked.get_or_insert(dropped);
-        for volume in (0..*walked).rev().take(WALK_STEP) {
-            if is_wanting(cx, &mut library.shelf, volume) {
-                let roll = library.roll(cx, volume);
-                if roll.shows_extras() {
-                    return Some(volume);
-                }
-                *walked = if roll.has_heard_most(cx) { 0 } else { *walked };
-                break;
-            }
-            *walked = volume;
-        }
-        None
-    }
-
     pub(crate) fn on_call(&mut self, cx: &Context, peer: ValidatorId, volume: Volume) {
         if cx.terms.is_excusing() {
             self.calls.on_call(cx, peer, volume);
@@ -96,17 +73,31 @@ impl Adopter {
             let drawn = Urn::from_iter(waiting.iter().map(|it| (it.0, stake(it.0)))).draw(cx.rng, 1);
             let first = waiting.into_iter().filter(|it| drawn.contains(&it.0));
             self.next.extend(first.flat_map(|(_, volume)| volume..volume + AWAITED_AHEAD));
-            let remade = self.walk(cx, library);
-            self.next.extend(remade);
         }
-        let (next, shelf) = (&mut self.next, &mut library.shelf);
+        self.census.turn(cx, library);
+        let (next, owed, shelf) = (&mut self.next, &mut self.census.owed, &mut library.shelf);
+        // One that makes no headway is found again by the next census.
+        self.maker.stuck_on(cx.now).into_iter().for_each(|volume| _ = owed.remove(&volume));
         self.maker.offer(cx, None, |cx, _| {
+            let is_free = |cx: &mut Context, volume| !is_taken(volume) && has_room(cx, volume);
+            let debt = owed.keys().copied().find(|&it| is_free(cx, it));
+            // They take turns, for liars can keep calling.
             let mut next = std::iter::from_fn(|| next.pop_front());
-            next.find(|&it| !is_taken(it) && is_wanting(cx, shelf, it) && has_room(cx, it))
+            let awaited = || next.find(|&it| is_wanting(cx, shelf, it) && is_free(cx, it));
+            debt.filter(|_| !self.was_owed).or_else(awaited).or(debt)
         })?;
+        let volume = self.maker.volume();
+        self.maker.owed = volume.and_then(|it| owed.get(&it)).cloned().unwrap_or_default();
+        self.was_owed = volume.map_or(self.was_owed, |it| owed.contains_key(&it));
         let is_whole = self.maker.volume().is_some_and(|it| *cx.terms.heights(it).start() >= cx.disk.first());
         let rate = if is_whole { cx.terms.chain.scaled(CODING_RATE) } else { LEAST_REMAKING_RATE };
-        self.maker.step(cx, library, rate)?;
+        let is_made = self.maker.step(cx, library, rate)?.is_some();
+        if let Some(volume) = volume.filter(|_| is_made)
+            && let Some(shards) = self.census.owed.get(&volume)
+            && shards.is_subset(&library.shelf.held(cx, volume))
+        {
+            library.shelf.count(volume);
+        }
         library.shelf.adopting = self.maker.volume();
         Ok(())
     }

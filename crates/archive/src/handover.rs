@@ -16,7 +16,7 @@ use crate::context::Context;
 use crate::policy::HOLDING_PERCENT;
 use crate::poll::{Poll, percent, round_time};
 use crate::shelf::Shelf;
-use crate::{Message, Standing};
+use crate::{Code, Message, Standing};
 
 /// More than an honest peer asks.
 const ANSWERS_PER_S: u64 = 10;
@@ -54,6 +54,10 @@ impl Handover {
     pub(crate) fn on_question(&mut self, cx: &mut Context, shelf: &Shelf, peer: ValidatorId) {
         if self.answers.allows(cx.now, peer) {
             self.answers.charge(cx.now, peer, 1);
+            let has_surveyed = shelf.surveyed() + 1 >= cx.open_volume();
+            if Code::shards_needed(cx.terms.latest()).is_some() {
+                cx.send(peer, Message::Adopted(has_surveyed.then(|| shelf.adopted().to_vec())));
+            }
             cx.send(peer, Message::Standing(standing(cx, shelf)));
         }
     }

@@ -1,6 +1,6 @@
 //! How an epoch's volumes are coded, and who keeps each of their shares now.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::{Arc, OnceLock};
 
 use tidewater_chain::{Chain, Committee, Epoch, EpochNumber, Height, ValidatorId, ValidatorSet};
@@ -20,6 +20,9 @@ pub(crate) struct Era {
     pub(crate) settled: EpochNumber,
 }
 
+/// The shards that each member is to adopt.
+pub(crate) type Adoptions = BTreeMap<ValidatorId, BTreeSet<ShareId>>;
+
 /// For all the volumes of one epoch.
 pub(crate) struct Layout {
     /// That epoch's.
@@ -31,8 +34,10 @@ pub(crate) struct Layout {
     dealt: Vec<Arc<Table>>,
     /// The shares that we are to hold.
     pub(crate) due: BTreeSet<ShareId>,
-    /// Those of the members whom we have excused, and our part of them.
-    pub(crate) vacant: BTreeSet<ShareId>,
+    /// Those that any of those committees gives us, if they are shards.
+    pub(crate) ever_due: BTreeSet<ShareId>,
+    /// Each member's part of the shards of those whom we have excused, and our own.
+    pub(crate) adoptions: Adoptions,
     pub(crate) adopted: BTreeSet<ShareId>,
     roster: OnceLock<Arc<Committee>>,
     sources: OnceLock<BTreeSet<Source>>,
@@ -61,7 +66,8 @@ impl Layout {
             keepers: keepers.iter().map(|it| (it.number, it.committee.clone())).collect(),
             dealt,
             due: BTreeSet::new(),
-            vacant: BTreeSet::new(),
+            ever_due: BTreeSet::new(),
+            adoptions: Adoptions::new(),
             adopted: BTreeSet::new(),
             roster: OnceLock::new(),
             sources: OnceLock::new(),
@@ -70,21 +76,26 @@ impl Layout {
         let due = present.into_iter().flat_map(|place| shares_in(&layout.table(place), |it| it == me));
         layout.due = due.chain(layout.shares_of(me)).collect();
         if layout.code.has_shards() {
-            layout.vacant = shares_in(&layout.table(0), |it| excused.contains(it));
-            layout.adopted = layout.part_of_vacant(excused, me);
+            layout.ever_due = layout.dealt.iter().flat_map(|table| shares_in(table, |it| it == me)).collect();
+            layout.adoptions = layout.share_out(excused);
+            layout.adopted = layout.adoptions.get(&me).cloned().unwrap_or_default();
         }
         layout
     }
 
-    /// Those who are not `excused` share them out by stake, in the order of member numbers.
-    fn part_of_vacant(&self, excused: &ValidatorSet, me: ValidatorId) -> BTreeSet<ShareId> {
+    /// Those who are not `absent` share out the shards of those who are, by stake and in the order of member numbers.
+    pub(crate) fn share_out(&self, absent: &ValidatorSet) -> Adoptions {
+        let vacant = Vec::from_iter(shares_in(&self.table(0), |it| absent.contains(it)));
         let committee = self.latest().1;
-        let heard = || committee.by_member().filter(|&it| !excused.contains(it));
-        let stake = |id| u128::from(committee.stake(id));
-        let (before, all): (u128, u128) =
-            (heard().take_while(|&it| it != me).map(stake).sum(), heard().map(stake).sum());
-        let place = |stake: u128| (stake * self.vacant.len() as u128 / all.max(1)) as usize;
-        self.vacant.iter().copied().take(place(before + stake(me))).skip(place(before)).collect()
+        let heard = || committee.by_member().filter(|&it| !absent.contains(it));
+        let (all, mut before) = (heard().map(|it| u128::from(committee.stake(it))).sum::<u128>(), 0);
+        let place = |stake: u128| (stake * vacant.len() as u128 / all.max(1)) as usize;
+        let parts = heard().map(|id| {
+            let start = place(before);
+            before += u128::from(committee.stake(id));
+            (id, BTreeSet::from_iter(vacant[start..place(before)].iter().copied()))
+        });
+        parts.filter(|it| !it.1.is_empty()).collect()
     }
 
     /// What `keeper` keeps in the last committee that has it.

@@ -15,6 +15,7 @@ mod archivist;
 mod audit;
 mod calls;
 mod catalogue;
+mod census;
 mod code;
 mod context;
 mod dealer;
@@ -39,6 +40,7 @@ mod patchwork;
 mod policy;
 mod poll;
 mod question;
+mod ranges;
 mod rationing;
 mod rescue;
 mod roll;
@@ -61,8 +63,8 @@ pub use dealer::{Dealer, Table};
 pub use io::{Answer, Counter, Disk, Outlook, Output, Question, Sample, Space};
 pub use message::{Custody, Finding, Grade, Message, Parcel, Standing, Word};
 pub use policy::{
-    CHUNK_BYTES, DEFAULT_RETAINED_BLOCKS, HOLDING_PERCENT, MAX_QUESTIONS, MOST_EXTRA_RUNS, OFFERED_VOLUMES,
-    check_retention,
+    CHUNK_BYTES, DEFAULT_RETAINED_BLOCKS, HOLDING_PERCENT, MAX_QUESTIONS, MOST_ADOPTED_RANGES,
+    MOST_EXTRA_RUNS, OFFERED_VOLUMES, check_retention,
 };
 pub use run::{Run, ShareId};
 pub use scrubbing::scrub_rest;

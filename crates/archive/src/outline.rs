@@ -16,7 +16,7 @@ use crate::gather::{CATALOGUE_COPIES, Sources};
 use crate::policy::TIMEOUT;
 use crate::{Parcel, Volume};
 
-/// The part of a catalogue that takes nobody's word. It hides the rest, which may be false.
+/// The part of a catalogue that takes nobody's word. The rest may be false.
 #[derive(Clone)]
 pub(crate) struct Outline(Arc<Catalogue>);
 
@@ -32,6 +32,11 @@ impl Outline {
         let (headers, certificates) = entries.into_iter().unzip();
         let manifest = Manifest { headers, first_keys: Vec::new(), root: Hash::ZERO };
         Self(Arc::new(Catalogue { manifest, certificates }))
+    }
+
+    /// All of the catalogue that it came from. Its root only helps to find blocks, which must then match the headers.
+    pub(crate) fn unproven(&self) -> &Arc<Catalogue> {
+        &self.0
     }
 
     pub(crate) fn headers(&self) -> &[Header] {

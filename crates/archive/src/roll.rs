@@ -3,20 +3,24 @@
 //! Links are authenticated, and each validator counts for itself, so a word needs no signature. And it is of the present,
 //! as no certificate from the day of coding could be. Each committee's stake is counted by itself.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
-use tidewater_chain::{Committee, Epoch, EpochNumber, Hash, Height, Stake, ValidatorId, quorum};
+use tidewater_chain::{
+    Committee, Epoch, EpochNumber, Hash, Height, Stake, ValidatorId, ValidatorSet, quorum,
+};
 use tidewater_rotor::{Time, Urn};
 
 use crate::audit::Auditor;
 use crate::context::{Context, Terms};
-use crate::layout::Layout;
-use crate::policy::{ANSWERING_PERCENT, HOLDING_PERCENT, MOST_EXCUSED_PERCENT, RESPITE, TIMEOUT};
+use crate::layout::{Adoptions, Layout};
+use crate::policy::{
+    ANSWERING_PERCENT, HOLDING_PERCENT, LEAST_HEARD_PERCENT, MOST_EXCUSED_PERCENT, RESPITE, TIMEOUT,
+};
 use crate::poll::{Poll, calling_time, percent};
 use crate::run::Source;
 use crate::silence::outlasts_losses;
-use crate::{Finding, Message, Run, Volume, Word, volume_blocks};
+use crate::{Finding, Message, Run, ShareId, Volume, Word, volume_blocks};
 
 pub(crate) struct Roll {
     layout: Arc<Layout>,
@@ -42,6 +46,11 @@ impl Roll {
     /// Whether all have been called, and have had time to answer.
     pub(crate) fn has_gone_round(&self) -> bool {
         self.poll.has_gone_round()
+    }
+
+    /// Whether the last who was called has had time to answer.
+    pub(crate) fn has_waited(&self, now: Time) -> bool {
+        self.poll.has_waited(now)
     }
 
     /// How many more volumes end before all have answered and read, so that their rolls must be called alongside. None if this one
@@ -80,14 +89,21 @@ impl Roll {
         self.extras.insert(from, extras);
     }
 
-    /// As many of the shards in these `runs` as exist, up to twice what `peer`'s stake stands for in any committee that keeps them.
-    /// Nobody adopts more.
-    fn credible(&self, peer: ValidatorId, runs: &[Run]) -> Vec<Run> {
+    /// Twice the shards that `peer`'s stake stands for in any committee that keeps them.
+    fn most_extras(&self, peer: ValidatorId) -> usize {
         let shards = if self.layout.code.has_shards() { self.layout.code.shares() } else { 0 };
         let part = |of: &Committee| (u128::from(of.stake(peer)) * shards as u128).div_ceil(of.total().into());
-        let fair = self.layout.keepers.iter().map(|(_, it)| part(it)).max().unwrap_or(0);
-        let named = runs.iter().flat_map(|it| it.shares()).take(2 * fair as usize);
-        Run::covering(named.filter(|&it| usize::from(it) < shards))
+        2 * self.layout.keepers.iter().map(|(_, it)| part(it)).max().unwrap_or(0) as usize
+    }
+
+    /// The first so many of the shards in these `runs`, if they exist.
+    fn credible(&self, peer: ValidatorId, runs: &[Run]) -> Vec<Run> {
+        let named = runs.iter().flat_map(|it| it.shares()).take(self.most_extras(peer));
+        Run::covering(named.filter(|&it| usize::from(it) < self.layout.code.shares()))
+    }
+
+    fn extras_of(&self, peer: ValidatorId) -> &[Run] {
+        self.extras.get(&peer).map_or(&[], Vec::as_slice)
     }
 
     /// Each peer with each run of extra shards that it has named.
@@ -95,20 +111,73 @@ impl Roll {
         self.extras.iter().flat_map(|(&peer, runs)| runs.iter().map(move |&run| (peer, run)))
     }
 
-    /// Whether some honest validator must be among those.
-    pub(crate) fn shows_extras(&self) -> bool {
-        let named = self.extras.iter().filter(|it| !it.1.is_empty());
-        self.most(named.map(|it| *it.0)) >= quorum::SOME_HONEST
-    }
-
-    /// Whether these `holders`, each with its extra shards, make up for another copy.
-    fn are_enough<'a>(&self, holders: impl Iterator<Item = (ValidatorId, &'a [Run])>) -> bool {
+    /// Whether these `holders`, each with its extra shards, make up for another copy. Extras count only if there are `adoptions`.
+    fn are_enough<'a>(
+        &self,
+        adoptions: &Adoptions,
+        holders: impl Iterator<Item = (ValidatorId, &'a [Run])>,
+    ) -> bool {
         let holders = BTreeMap::from_iter(holders);
         let part = percent(self.layout.latest().1, holders.keys().copied());
         part >= HOLDING_PERCENT
-            || (!self.layout.vacant.is_empty()
+            || (!adoptions.is_empty()
                 && part >= 100 - MOST_EXCUSED_PERCENT
-                && outlasts_losses(&self.layout, &holders))
+                && outlasts_losses(&self.layout, adoptions, &holders))
+    }
+
+    /// The shards that we must add to the ones that are `held` in our file, or `None` until enough have answered to tell.
+    ///
+    /// There are none if 80% holds its own, if we have adopted and the volume could be dropped as it is, or if no honest peer has
+    /// adopted for it. The caller may be `sure` that one has.
+    ///
+    /// Otherwise they are our part of the absent members' shards, and as many that nobody else has. Those are
+    /// the same, unless others were absent when the rest adopted theirs.
+    pub(crate) fn owed(
+        &self,
+        cx: &Context,
+        (ours, held): (Finding, &BTreeSet<ShareId>),
+        is_sure: bool,
+    ) -> Option<BTreeSet<ShareId>> {
+        let (layout, me, committee) = (&self.layout, cx.terms.me, self.layout.latest().1);
+        let claimants = ValidatorSet::from_iter(self.claimants(cx.terms, ours));
+        if percent(committee, claimants.iter()) >= HOLDING_PERCENT {
+            return Some(BTreeSet::new());
+        }
+        let heard = ValidatorSet::from_iter(self.those(|_| true).chain([me]));
+        (self.poll.has_waited(cx.now) && self.most(self.those(|_| true).chain([me])) >= LEAST_HEARD_PERCENT)
+            .then_some(())?;
+        let present = if percent(committee, heard.iter()) < HOLDING_PERCENT { &heard } else { &claimants };
+        let adoptions = layout.share_out(&committee.ids().filter(|&it| !present.contains(it)).collect());
+        let own = Vec::from_iter(held.difference(&layout.shares_of(me)).copied());
+        let (count, own, part) =
+            (own.len(), Run::covering(own), adoptions.get(&me).cloned().unwrap_or_default());
+        let holders = claimants.iter().map(|id| (id, if id == me { &own[..] } else { self.extras_of(id) }));
+        let adopters = self.extras().map(|it| it.0).filter(|&it| it != me && claimants.contains(it));
+        let adopters = BTreeSet::from_iter(adopters);
+        if count >= self.most_extras(me)
+            || !(is_sure || self.most(adopters.iter().copied()) >= quorum::SOME_HONEST)
+            || (count >= part.len() && self.are_enough(&adoptions, holders))
+        {
+            return Some(BTreeSet::new());
+        }
+        let table = layout.table(0);
+        let due = table.iter().copied().filter(|it| present.contains(it.0));
+        let had = due.chain(self.extras().filter(|it| adopters.contains(&it.0)));
+        let had = BTreeSet::from_iter(had.flat_map(|it| it.1.shares()));
+        // From our own part on, so that two who do this at once take different ones.
+        let (first, end) = (part.first().copied().unwrap_or(0), layout.code.shares() as ShareId);
+        let mut unheld = Vec::from_iter((first..end).chain(0..first).filter(|it| !had.contains(it)));
+        unheld.sort_by_key(|it| !held.contains(it));
+        unheld.truncate(part.len());
+        Some(part.into_iter().chain(unheld).collect())
+    }
+
+    /// Whether those who name this `digest` would decode, if they have all that they may.
+    pub(crate) fn claims_enough_shards(&self, digest: Hash) -> bool {
+        let holders = ValidatorSet::from_iter(self.those(|word| word.share == Some(digest)));
+        let runs = self.layout.sources().chain(self.extras()).filter(|it| holders.contains(it.0));
+        self.layout.code.has_shards()
+            && BTreeSet::from_iter(runs.flat_map(|it| it.1.shares())).len() >= self.layout.code.needed()
     }
 
     pub(crate) fn on_remnants(&mut self, from: ValidatorId, blocks: u64) {
@@ -154,8 +223,10 @@ impl Roll {
 
     /// Whether so much of the latest committee claims the same as `ours` that an [audit](Self::audit) may succeed.
     pub(crate) fn is_claimed(&self, terms: &Terms, ours: Finding) -> bool {
-        let extras = |id| self.extras.get(&id).map_or(&[][..], Vec::as_slice);
-        self.are_enough(self.claimants(terms, ours).map(|id| (id, extras(id))))
+        self.are_enough(
+            &self.layout.adoptions,
+            self.claimants(terms, ours).map(|id| (id, self.extras_of(id))),
+        )
     }
 
     /// Says whether as much has just read its shares, so that other copies may go. Until then it asks those who have not.
@@ -175,7 +246,8 @@ impl Roll {
         let (read, unread): (Vec<_>, Vec<_>) =
             self.claimants(cx.terms, ours).partition(|id| self.findings.contains_key(id));
         let is_ours_read = read.contains(&cx.terms.me);
-        if is_ours_read && self.are_enough(read.into_iter().map(|id| (id, &self.findings[&id].2[..]))) {
+        let read = read.into_iter().map(|id| (id, &self.findings[&id].2[..]));
+        if is_ours_read && self.are_enough(&self.layout.adoptions, read) {
             return true;
         }
         if !is_ours_read {
@@ -200,23 +272,42 @@ impl Roll {
         self.audit_began_at = None;
     }
 
-    /// Whether all have had time to answer, and as many have as always must.
+    /// Whether all have had time to answer, and as many have as always must. A former committee's keys may have leaked.
     pub(crate) fn has_heard_most(&self, cx: &Context) -> bool {
+        let (heard, present) = (self.those(|_| true).chain([cx.terms.me]), self.present(cx.terms));
+        let mut committees = self.layout.keepers.iter().filter(|it| it.0 >= present);
         self.poll.has_waited(cx.now)
-            && self.most(self.those(|_| true).chain([cx.terms.me])) >= ANSWERING_PERCENT
+            && committees.any(|(_, it)| percent(it, heard.clone()) >= ANSWERING_PERCENT)
+    }
+
+    /// The last epoch among the keepers' that is known to have begun.
+    fn present(&self, terms: &Terms) -> EpochNumber {
+        terms.era().present.max(terms.chain.begun().number).min(self.layout.latest().0)
     }
 
     /// Whether the honest may have too few shares to decode. It takes their own word, so being cut off among liars is not enough.
     pub(crate) fn shows_loss(&self, cx: &Context) -> bool {
-        self.has_heard_most(cx) && self.most(self.those(|word| word.share.is_some())) < ANSWERING_PERCENT
+        self.has_heard_most(cx) && self.percent_covered() < ANSWERING_PERCENT
+    }
+
+    /// How much of the latest committee says that it holds all that is due to it there. A file alone says nothing of which shares
+    /// are in it: a former committee may have deleted its own, and a new one may not have copied them.
+    pub(crate) fn percent_covered(&self) -> u64 {
+        let (epoch, committee) = self.layout.latest();
+        let covers = |word| Finding::claimed(word).is_some_and(|it| it.epoch == epoch);
+        percent(committee, self.poll.answers().filter(|it| covers(*it.1)).map(|it| it.0))
+    }
+
+    /// The most that has any file of the volume, in any committee that keeps it.
+    pub(crate) fn percent_with_files(&self) -> u64 {
+        self.most(self.those(|word| word.share.is_some()))
     }
 
     /// The epochs whose committees to go by, the latest first, for as long as none has decided.
     ///
     /// Leavers are heard only when all committees that have begun since have answered.
     pub(crate) fn believed<'a>(&self, terms: &'a Terms) -> impl Iterator<Item = &'a Epoch> {
-        let (me, present, mut is_open) =
-            (terms.me, terms.era().present.max(terms.chain.begun().number), true);
+        let (me, present, mut is_open) = (terms.me, self.present(terms), true);
         self.layout.keepers.iter().map_while(move |(epoch, committee)| {
             let answered = percent(committee, self.those(|_| true).chain([me]));
             std::mem::replace(&mut is_open, *epoch > present || answered >= ANSWERING_PERCENT)

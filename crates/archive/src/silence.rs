@@ -9,10 +9,10 @@ use tidewater_chain::{Committee, MAX_VALIDATORS, ValidatorId, ValidatorSet};
 use tidewater_rotor::Time;
 
 use crate::context::Context;
-use crate::layout::Layout;
+use crate::layout::{Adoptions, Layout};
 use crate::policy::{DECODING_PERCENT, HOLDING_PERCENT, LINGER, MOST_EXCUSED_PERCENT};
 use crate::poll::Poll;
-use crate::{Code, Message, Run};
+use crate::{Code, Message, Run, ShareId};
 
 pub(crate) struct Silence {
     /// When each peer last said anything, or was first listened for.
@@ -53,13 +53,27 @@ impl Silence {
 }
 
 /// Whether these `holders` could decode without any of them who have 40% of the stake. Each has what is due to it, and its extras.
-pub(crate) fn outlasts_losses(layout: &Layout, holders: &BTreeMap<ValidatorId, &[Run]>) -> bool {
+///
+/// Two who have one shard split its credit, so more shards can give a lower bound. A bound for some of them holds for all. So it is
+/// also worked out for each holder's part of the `adoptions` alone, which neither an earlier silence nor a liar can lower.
+pub(crate) fn outlasts_losses(
+    layout: &Layout,
+    adoptions: &Adoptions,
+    holders: &BTreeMap<ValidatorId, &[Run]>,
+) -> bool {
     let table = layout.table(0);
     let due = table.iter().copied().filter(|it| holders.contains_key(&it.0));
-    let extras = holders.iter().flat_map(|(&id, runs)| runs.iter().map(move |&run| (id, run)));
-    let least = least_left(layout.latest().1, layout.code.shares(), &Vec::from_iter(due.chain(extras)));
-    // They are a whole number, so half a shard covers all rounding.
-    least > layout.code.needed() as f64 - 0.5
+    [true, false].into_iter().any(|is_part_only| {
+        let extras = holders.iter().flat_map(|(&id, runs)| {
+            let counts =
+                |shard: &ShareId| !is_part_only || adoptions.get(&id).is_some_and(|it| it.contains(shard));
+            let runs = Run::covering(runs.iter().flat_map(|it| it.shares()).filter(counts));
+            runs.into_iter().map(move |run| (id, run))
+        });
+        let held = Vec::from_iter(due.clone().chain(extras));
+        // They are a whole number, so half a shard covers all rounding.
+        least_left(layout.latest().1, layout.code.shares(), &held) > layout.code.needed() as f64 - 0.5
+    })
 }
 
 /// A lower bound on the distinct ones among so many `shards` that are `held` by those who are left after such a loss.

@@ -17,7 +17,7 @@ pub struct Stock {
     pub(crate) is_last_lacking: bool,
     /// How many of those it has tried to make, in vain.
     pub(crate) stuck: u64,
-    /// How many of the others have cells that are yet to be read.
+    /// How many of the others have cells that are yet to be read, or may lack adopted shards.
     pub(crate) unchecked: u64,
     /// The bytes of history and the time that remaking a share has taken on average.
     pub(crate) cost: Option<(u64, Duration)>,

@@ -82,15 +82,21 @@ impl Library {
         self.rolls.peek(volume).into_iter().for_each(|roll| roll.on_remnants(from, blocks));
     }
 
-    /// Whether a roll that is being called shows too few shares of `volume`. None is called for a volume whose cells come.
+    /// Whether a roll that is being called shows too few shares of `volume`, or its cells fail whatever that says. None is called for
+    /// a volume whose cells come.
     pub(crate) fn shows_loss(&mut self, cx: &Context, volume: Volume) -> bool {
-        self.rolls.peek(volume).is_some_and(|roll| roll.shows_loss(cx))
+        let mut stripes = self.gatherings.0.range(Parcel::Cell(volume, 0)..=Parcel::Cell(volume, u8::MAX));
+        let is_failing = stripes.any(|(_, (_, it))| matches!(it, Gathering::Stripe(it) if it.is_failing()));
+        self.rolls
+            .peek(volume)
+            .is_some_and(|roll| roll.shows_loss(cx) || (is_failing && roll.has_waited(cx.now)))
     }
 
     /// Whom to ask for the block at `height` by itself, if anyone. Those who offer its stripe are asked only once that
     /// `has_failed`, as it does if another of its blocks is damaged.
     fn remnant_holders(&mut self, cx: &Context, height: Height, has_failed: bool) -> Option<Urn> {
-        let roll = self.rolls.peek(cx.terms.volume_of(height)).filter(|roll| roll.shows_loss(cx))?;
+        let volume = Some(cx.terms.volume_of(height)).filter(|&it| self.shows_loss(cx, it))?;
+        let roll = self.rolls.peek(volume)?;
         let holders =
             roll.urn_for(cx.terms, height, |word| holds_blocks(word) && (word.share.is_none() || has_failed));
         (holders.total() > 0).then_some(holders)

@@ -384,6 +384,7 @@ impl Mangle for archive::Message {
             Self::Audited(volume, finding) => one_of!(dice; volume, finding),
             Self::Extras(volume, runs) => one_of!(dice; volume, runs),
             Self::AuditedExtras(volume, finding, runs) => one_of!(dice; volume, finding, runs),
+            Self::Adopted(ranges) => *ranges = dice.one_in(2).then(|| vec![0..u64::MAX; dice.below(3)]),
             Self::Remnants(volume, blocks) => one_of!(dice; volume, blocks),
             Self::Word(volume, word) => one_of!(dice; volume, word),
             Self::WordIn(volume, word, covers) => one_of!(dice; volume, word, covers),

@@ -1,0 +1,147 @@
+//! Finds out for which dropped volumes others count on shards that we have adopted, and may since have lost.
+//!
+//! A file that was there at the start may be an old copy, and one that was remade has only the shards that are due. So each is
+//! **uncounted**, and we are not whole, until peers have been heard about it. One poll settles all the volumes for which under a
+//! fifth of the stake has adopted anything. Each of the others takes a roll call, and perhaps an adoption.
+
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
+use std::ops::Range;
+
+use rand::Rng;
+use tidewater_chain::{Committee, ValidatorId, quorum};
+use tidewater_rotor::Time;
+
+use crate::context::Context;
+use crate::library::Library;
+use crate::policy::{HOLDING_PERCENT, LEAST_HEARD_PERCENT, PATIENCE, RESPITE};
+use crate::poll::{Poll, percent};
+use crate::ranges::is_among;
+use crate::{Message, ShareId, Volume};
+
+/// What a peer has said of the volumes for which it has adopted shards.
+#[derive(Clone)]
+enum Report {
+    /// It has answered, but not about those.
+    Untold,
+    /// It is still reading its labels.
+    Pending,
+    Told(Vec<Range<Volume>>),
+}
+
+struct Count {
+    began_at: Time,
+    poll: Poll<()>,
+    reports: BTreeMap<ValidatorId, Report>,
+}
+
+impl Count {
+    fn those(&self, test: fn(&Report) -> bool) -> impl Iterator<Item = ValidatorId> + Clone {
+        self.reports.iter().filter(move |it| test(it.1)).map(|it| *it.0)
+    }
+
+    /// The volumes that a fifth of `committee` names, as rising ranges. Those who have not told count for all, if any `may_have`.
+    fn named_by(&self, committee: &Committee, may_have: bool) -> Vec<Range<Volume>> {
+        let (mut steps, all) = (BTreeMap::<Volume, i128>::new(), 0..Volume::MAX);
+        for (&peer, report) in &self.reports {
+            let ranges = match report {
+                Report::Told(ranges) => &ranges[..],
+                _ if may_have => std::slice::from_ref(&all),
+                _ => &[],
+            };
+            for range in ranges {
+                *steps.entry(range.start).or_default() += i128::from(committee.stake(peer));
+                *steps.entry(range.end).or_default() -= i128::from(committee.stake(peer));
+            }
+        }
+        let (mut stake, mut named) = (0, Vec::new());
+        for ((&start, step), &end) in steps.iter().zip(steps.keys().skip(1)) {
+            stake += step;
+            named.extend(committee.reaches(stake as u64, quorum::SOME_HONEST).then_some(start..end));
+        }
+        named
+    }
+}
+
+#[derive(Default)]
+pub(crate) struct Census {
+    count: Option<Count>,
+    /// While shares are being remade, or rolls called, the next count waits until then.
+    count_at: Time,
+    /// The volumes whose rolls are yet to be called, each with whether an honest peer has surely adopted for it.
+    suspects: VecDeque<(Volume, bool)>,
+    /// The shards that we are to adopt for the next few.
+    pub(crate) owed: BTreeMap<Volume, BTreeSet<ShareId>>,
+}
+
+impl Census {
+    pub(crate) fn on_standing(&mut self, peer: ValidatorId) {
+        self.count.iter_mut().for_each(|it| _ = it.reports.entry(peer).or_insert(Report::Untold));
+    }
+
+    pub(crate) fn on_adopted(&mut self, peer: ValidatorId, ranges: Option<&[Range<Volume>]>) {
+        // A liar must not count twice for one volume.
+        let are_rising =
+            |ranges: &&[Range<Volume>]| ranges.iter().flat_map(|it| [it.start, it.end]).is_sorted();
+        let report = ranges.filter(are_rising).map_or(Report::Pending, |it| Report::Told(it.to_vec()));
+        self.count.iter_mut().for_each(|it| _ = it.reports.insert(peer, report.clone()));
+    }
+
+    pub(crate) fn turn(&mut self, cx: &mut Context, library: &mut Library) {
+        let shelf = &library.shelf;
+        self.owed.retain(|volume, _| shelf.uncounted().contains(volume));
+        let is_idle = self.suspects.is_empty() && self.owed.is_empty();
+        let is_last = is_idle && shelf.lacking().len() <= 1 && shelf.short().is_empty();
+        if shelf.uncounted().is_empty() {
+            *self = Self::default();
+        } else if self.count.is_none() && (is_last || cx.now >= self.count_at) {
+            self.count = Some(Count { began_at: cx.now, poll: Poll::default(), reports: BTreeMap::new() });
+        }
+        self.poll(cx, library);
+        self.call_rolls(cx, library);
+    }
+
+    /// Goes on asking. Once enough have answered, it counts the volumes that they do not name, and suspects the others.
+    fn poll(&mut self, cx: &mut Context, library: &mut Library) {
+        let Some(count) = &mut self.count else { return };
+        let (terms, layout) = (cx.terms, cx.terms.layout(0));
+        count.poll.call(cx, layout.roster().ids(), &Message::HowFar);
+        // A committee that is only announced need not be running yet.
+        let committee = &terms.chain.epoch_at_height(cx.disk.tip()).committee;
+        let heard = percent(committee, count.those(|_| true).chain([terms.me]));
+        let least = if cx.now < count.began_at + PATIENCE { HOLDING_PERCENT } else { LEAST_HEARD_PERCENT };
+        if !count.poll.has_waited(cx.now)
+            || heard < least
+            || percent(committee, count.those(|it| matches!(it, Report::Pending))) >= quorum::SOME_HONEST
+        {
+            return;
+        }
+        let [sure, possible] = [false, heard < HOLDING_PERCENT].map(|it| count.named_by(committee, it));
+        library.shelf.count_all_but(|volume| is_among(&possible, volume));
+        // The volumes are taken up from a new place each time, so that those which cannot be adopted hold up no others.
+        self.suspects = library.shelf.uncounted().iter().map(|&it| (it, is_among(&sure, it))).collect();
+        self.suspects.rotate_left(cx.rng.random_range(0..=self.suspects.len()));
+        (self.count, self.count_at) = (None, cx.now + RESPITE);
+    }
+
+    fn call_rolls(&mut self, cx: &mut Context, library: &mut Library) {
+        let room = cx.terms.volumes_ahead().max(1).saturating_sub(self.owed.len());
+        for (volume, is_sure) in Vec::from_iter(self.suspects.drain(..room.min(self.suspects.len()))) {
+            if self.owed.contains_key(&volume) || !library.shelf.uncounted().contains(&volume) {
+                continue;
+            }
+            // One that is lacking now is uncounted again once it has been made.
+            let Some(ours) = library.shelf.finding(cx, volume) else {
+                if cx.terms.layout(volume).due.is_empty() {
+                    library.shelf.count(volume);
+                }
+                continue;
+            };
+            let held = library.shelf.held(cx, volume);
+            match library.roll(cx, volume).owed(cx, (ours, &held), is_sure) {
+                None => self.suspects.push_front((volume, is_sure)),
+                Some(shards) if shards.is_subset(&held) => library.shelf.count(volume),
+                Some(shards) => _ = self.owed.insert(volume, shards),
+            }
+        }
+    }
+}

@@ -1,0 +1,406 @@
+//! Silent sets that change, disks that are replaced and committees that change: single cases, and a seeded model of all together.
+
+use std::collections::BTreeSet;
+
+use rand::seq::{IndexedRandom, SliceRandom};
+use rand::{Rng, SeedableRng};
+use rand_chacha::ChaCha8Rng;
+use tidewater_archive::{Answer, Message, Question, Run, ShareId, Space, Volume};
+use tidewater_chain::testing::entry;
+use tidewater_chain::{Change, Height, Member, Stake};
+
+use crate::handover::remove;
+use crate::world::{WINDOW, World};
+
+/// So many shards decode, in committees of up to 21.
+const NEEDED: usize = 32;
+
+fn young(stakes: &[Stake]) -> World {
+    World::sharded(stakes, &[2; 8])
+}
+
+fn running(world: &World) -> Vec<usize> {
+    (0..world.members.len()).filter(|&id| world.members[id].archivist.is_some()).collect()
+}
+
+/// Adds so many `blocks`, and waits until those who run have dropped all that they need not retain.
+#[track_caller]
+fn grow(world: &mut World, blocks: Height) {
+    world.extend(blocks);
+    let has_dropped = |world: &World, id: usize| {
+        let disk = &world.members[id].disk;
+        disk.first + WINDOW + 4 > disk.tip
+    };
+    world.run_until(|world| running(world).into_iter().all(|id| has_dropped(world, id)));
+}
+
+#[track_caller]
+fn run_until_whole(world: &mut World, ids: &[usize]) {
+    world.run_until(|world| ids.iter().all(|&id| world.shortfall(id).is_none()));
+}
+
+fn shards(world: &World, id: usize, volume: Volume) -> BTreeSet<ShareId> {
+    let member = &world.members[id];
+    member.archivist.as_ref().map(|it| it.shares(&member.disk, volume)).unwrap_or_default()
+}
+
+fn stake(world: &World, id: usize) -> Stake {
+    world.test.chain.latest_epoch().committee.stake(id as u16)
+}
+
+fn total(world: &World) -> Stake {
+    world.test.chain.latest_epoch().committee.total()
+}
+
+/// Whether those who run could decode `volume` without any of them who have 40% of the stake. It tries every such loss.
+fn outlasts_losses(world: &World, volume: Volume) -> bool {
+    let bits = |id| shards(world, id, volume).into_iter().map(|it| 1_u128 << it).sum::<u128>();
+    let holders = running(world).into_iter().map(|id| (stake(world, id), bits(id)));
+    let outcomes = holders.fold(vec![(0, 0)], |outcomes, (stake, bits)| {
+        let both = outcomes.into_iter().flat_map(|(lost, left)| [(lost + stake, left), (lost, left | bits)]);
+        both.filter(|(lost, _)| 100 * lost <= 40 * total(world)).collect()
+    });
+    outcomes.into_iter().all(|(_, left)| left.count_ones() as usize >= NEEDED)
+}
+
+/// The first two members are gone for good, and the volumes before the fifth have been dropped on adopted shards.
+fn excused() -> World {
+    let mut world = young(&[15, 15, 10, 10, 10, 40]);
+    (0..2).for_each(|id| world.stop(id));
+    grow(&mut world, 8);
+    world
+}
+
+#[test]
+fn disks_that_are_replaced_in_turn_on_the_word_whole_lose_no_block() {
+    let mut world = excused();
+    for id in 2..6 {
+        world.replace_disk(id);
+        run_until_whole(&mut world, &[2, 3, 4, 5]);
+        assert!(
+            (0..4).all(|volume| outlasts_losses(&world, volume)),
+            "{id} is whole without its adopted shards"
+        );
+    }
+}
+
+#[test]
+fn adopted_shards_are_remade_below_volumes_that_have_none() {
+    let mut world = excused();
+    (0..2).for_each(|id| world.start(id));
+    // They code the later volumes, but never get the earlier ones.
+    for id in 0..2 {
+        world.members[id].disk.first = 17;
+        world.members[id].lie = |all| all.retain(|it| !matches!(it, Message::Want { .. }));
+    }
+    world.run_for(5.0);
+    grow(&mut world, 40);
+    (0..2).for_each(|id| world.stop(id));
+    let before = shards(&world, 2, 0);
+    world.replace_disk(2);
+    world.run_for(200.0);
+    assert!(shards(&world, 2, 0).is_superset(&before));
+}
+
+#[test]
+fn an_old_copy_of_the_shares_is_not_whole_until_it_has_the_adopted_shards() {
+    let mut world = young(&[15, 15, 10, 10, 10, 40]);
+    (0..2).for_each(|id| world.stop(id));
+    world.run_for(10.0);
+    let copy = world.members[2].disk.files.clone();
+    grow(&mut world, 0);
+    let adopted = shards(&world, 2, 0);
+    world.members[2].disk.files = copy;
+    world.start(2);
+    run_until_whole(&mut world, &[2]);
+    assert_eq!(shards(&world, 2, 0), adopted);
+}
+
+/// Release 0.4.0 does not say for which volumes it has adopted.
+#[test]
+fn adopted_shards_are_remade_among_peers_that_name_them_only_in_roll_calls() {
+    let mut world = excused();
+    world
+        .members
+        .iter_mut()
+        .for_each(|it| it.lie = |all| all.retain(|it| !matches!(it, Message::Adopted(_))));
+    world.replace_disk(2);
+    run_until_whole(&mut world, &[2]);
+    assert!((0..4).all(|volume| outlasts_losses(&world, volume)));
+}
+
+#[test]
+fn dropping_goes_on_when_one_silent_validator_returns_and_another_goes() {
+    let mut world = young(&[14, 14, 7, 8, 7, 7, 14]);
+    (3..6).for_each(|id| world.stop(id));
+    grow(&mut world, 8);
+    world.start(5);
+    world.stop(2);
+    grow(&mut world, 40);
+}
+
+/// What a liar may make of what it says about adopted shards. It keeps and reads its own.
+const LIES: [fn(&mut Vec<Message>); 4] = [
+    |all| all.retain(|it| !matches!(it, Message::Adopted(_) | Message::Standing(_))),
+    |all| each_report(all, None),
+    |all| each_report(all, Some(vec![0..Volume::MAX; 1])),
+    |all| {
+        each_report(all, Some(Vec::new()));
+        if let [Message::Extras(_, runs) | Message::AuditedExtras(.., runs)] = &mut all[..] {
+            runs.push(Run { first: runs[0].shares().end, count: 96 });
+        }
+    },
+];
+
+fn each_report(all: &mut [Message], ranges: Option<Vec<std::ops::Range<Volume>>>) {
+    if let [Message::Adopted(told)] = all {
+        *told = ranges;
+    }
+}
+
+#[test]
+fn liars_beside_the_excused_keep_nobody_from_being_whole() {
+    for lie in LIES.into_iter().chain([Vec::clear as fn(&mut _)]) {
+        let mut world = young(&[15, 15, 19, 10, 20, 21]);
+        (0..2).for_each(|id| world.stop(id));
+        grow(&mut world, 8);
+        let before = shards(&world, 3, 0).len();
+        world.members[2].lie = lie;
+        world.replace_disk(3);
+        run_until_whole(&mut world, &[3]);
+        assert!(shards(&world, 3, 0).len() >= before);
+    }
+}
+
+#[test]
+fn liars_cannot_make_a_restarted_validator_adopt() {
+    let mut world = young(&[15, 15, 19, 10, 20, 21]);
+    grow(&mut world, 8);
+    (0..2).for_each(|id| world.stop(id));
+    world.members[2].lie = LIES[2];
+    let before = world.members[3].disk.published;
+    world.start(3);
+    run_until_whole(&mut world, &[3]);
+    assert_eq!(world.members[3].disk.published, before);
+}
+
+fn admit(id: usize, stake: Stake) -> Change {
+    Change::Admit(Member { stake, entry: entry(id as u16) })
+}
+
+#[test]
+fn a_whole_copy_brings_blocks_back_after_all_have_restarted_beside_a_former_committee() {
+    let mut world = World::sharded(&[10; 6], &[2; 8]);
+    world.members[0].disk.room = Height::MAX;
+    world.change((6..10).map(|id| admit(id, 58)).collect());
+    (6..10).for_each(|id| (world.members[id].disk.room = 0, world.start(id)).1);
+    world.run_until(|world| world.members[1..].iter().all(|it| it.disk.first > 8));
+    world.run_until(|world| (0..10).all(|id| world.stock(id).handed_on().is_none()));
+    world.run_for(60.0);
+    (6..10).for_each(|id| world.members[id].disk.files.retain(|&volume, _| volume > 1));
+    (0..10).for_each(|id| world.start(id));
+    (1..=8).for_each(|height| world.check(6, Question::Block(height), height));
+    run_until_whole(&mut world, &Vec::from_iter(0..10));
+}
+
+#[test]
+fn a_whole_copy_brings_blocks_back_after_leavers_have_stopped_early() {
+    let mut world = World::sharded(&[1, 4, 4, 4, 4, 4, 4, 19, 19, 19, 19], &[2; 8]);
+    world.members[0].disk.room = Height::MAX;
+    world.run_until(|world| world.members[1..].iter().all(|it| it.disk.first > 8));
+    (7..11).for_each(|id| world.stop(id));
+    world.change(remove(7..11));
+    (1..=8).for_each(|height| world.check(1, Question::Block(height), height));
+    run_until_whole(&mut world, &Vec::from_iter(0..7));
+}
+
+#[test]
+fn a_whole_copy_gives_a_block_while_too_few_answer_to_show_a_loss() {
+    let mut world = World::sharded(&[1, 9, 30, 30, 30], &[2; 8]);
+    world.members[0].disk.room = Height::MAX;
+    world.run_until(|world| world.members[1..].iter().all(|it| it.disk.first > 8));
+    (2..5).for_each(|id| world.stop(id));
+    world.check(1, Question::Block(1), 1);
+}
+
+/// Each lacks some shard of the run that is now due to it.
+#[test]
+fn old_copies_of_the_shares_give_a_block_though_their_holders_runs_have_grown() {
+    let mut world = World::sharded(&[1; 10], &[2; 8]);
+    world.run_until(|world| world.members.iter().all(|it| it.disk.first > 8));
+    let copies = Vec::from_iter(world.members.iter().map(|it| it.disk.files[&0].clone()));
+    world.change([0, 2, 4, 6, 8].into_iter().flat_map(|id| remove(id..id + 1)).collect());
+    world.run_for(1.0);
+    world.run_until(|world| (0..10).all(|id| world.stock(id).handed_on().is_none()));
+    (0..10).step_by(2).for_each(|id| world.stop(id));
+    world.stop(7);
+    for id in [1, 3] {
+        world.members[id].disk.files.insert(0, copies[id].clone());
+        world.members[id].disk.space = |_| Space::Exhausted;
+        world.start(id);
+    }
+    world.stop(5);
+    world.run_for(3.0);
+    world.check(9, Question::Block(1), 1);
+}
+
+/// Operators who follow the guide, on a chain whose silent members and committee keep changing.
+struct Model {
+    world: World,
+    rng: ChaCha8Rng,
+    liar: Option<usize>,
+    /// The volumes whose last blocks went on adopted shards.
+    adopted: BTreeSet<Volume>,
+}
+
+impl Model {
+    fn new(seed: u64) -> Self {
+        let mut rng = ChaCha8Rng::seed_from_u64(seed);
+        let stakes = Vec::from_iter((0..rng.random_range(6..10)).map(|_| rng.random_range(5..20)));
+        let mut world = young(&stakes);
+        let liar = (0..stakes.len()).find(|&id| 5 * stakes[id] < total(&world) && rng.random());
+        liar.into_iter().for_each(|id| world.members[id].lie = *LIES.choose(&mut rng).unwrap());
+        Self { world, rng, liar, adopted: BTreeSet::new() }
+    }
+
+    fn dropped(&self) -> Volume {
+        running(&self.world).into_iter().map(|id| self.world.members[id].disk.first / 4).min().unwrap()
+    }
+
+    /// Whether blocks go, and adopted shards too, on the word of those who run.
+    fn is_most_up(&self) -> bool {
+        let up: Stake = running(&self.world).into_iter().map(|id| stake(&self.world, id)).sum();
+        100 * up >= 80 * total(&self.world)
+    }
+
+    fn describe(&self, volume: Volume) -> String {
+        let holder = |id| {
+            format!("{id} with stake {} has {:?}", stake(&self.world, id), shards(&self.world, id, volume))
+        };
+        format!(
+            "of volume {volume}:\n{}",
+            Vec::from_iter((0..self.world.members.len()).map(holder)).join("\n")
+        )
+    }
+
+    fn wait_until_whole(&mut self) {
+        let ids = running(&self.world);
+        run_until_whole(&mut self.world, &ids);
+    }
+
+    /// Those who return do so first, and are whole before others go. Up to 33% is silent then.
+    fn change_the_silent(&mut self) {
+        let mut ids = Vec::from_iter(0..self.world.members.len());
+        ids.shuffle(&mut self.rng);
+        let (mut room, mut silent) = (33 * total(&self.world) / 100, Vec::new());
+        for id in ids {
+            if let Some(left) = room.checked_sub(stake(&self.world, id)) {
+                room = left;
+                silent.push(id);
+            } else if self.world.members[id].archivist.is_none() {
+                self.world.start(id);
+            }
+        }
+        self.wait_until_whole();
+        grow(&mut self.world, 0);
+        if self.is_most_up() {
+            self.adopted.clear();
+        }
+        silent.into_iter().for_each(|id| self.world.stop(id));
+    }
+
+    fn grow(&mut self) {
+        let before = self.dropped();
+        grow(&mut self.world, 8);
+        let (world, dropped) = (&self.world, before..self.dropped());
+        let is_most_up = self.is_most_up();
+        self.adopted.extend(dropped.clone().filter(|_| !is_most_up));
+        dropped.for_each(|volume| assert!(outlasts_losses(world, volume), "{volume} is dropped too soon"));
+    }
+
+    /// Whatever outlasted losses before must do so again as soon as all say that they are whole.
+    fn replace_a_disk(&mut self) {
+        self.wait_until_whole();
+        let safe = Vec::from_iter((0..self.dropped()).filter(|&it| outlasts_losses(&self.world, it)));
+        let id = *running(&self.world).choose(&mut self.rng).unwrap();
+        self.world.replace_disk(id);
+        self.wait_until_whole();
+        // Others may outlast them by luck, though 80% no longer runs.
+        let is_owed = |volume: &Volume| self.adopted.contains(volume) || self.is_most_up();
+        for volume in safe.into_iter().filter(is_owed) {
+            assert!(outlasts_losses(&self.world, volume), "{id} is whole, but {}", self.describe(volume));
+        }
+    }
+
+    /// The silent stay under a third, for only a member that runs gains stake.
+    fn change_the_committee(&mut self) {
+        let (next, ids) = (self.world.members.len(), running(&self.world));
+        let id = *ids.iter().find(|&&id| Some(id) != self.liar).unwrap();
+        let raise = Change::SetStake { member: id as u32, stake: stake(&self.world, id) + 6 };
+        let is_admission = self.rng.random();
+        self.world.change(vec![if is_admission { admit(next, 9) } else { raise }]);
+        is_admission.then(|| self.world.start(next));
+        self.grow();
+    }
+
+    /// Whatever is lost now, a block comes if those who are left have enough shards of it, or one has it whole.
+    fn lose_disks(&mut self) {
+        let (mut ids, dropped) = (running(&self.world), self.dropped());
+        ids.shuffle(&mut self.rng);
+        let lost = self.rng.random_range(1..ids.len());
+        let restored = self.rng.random_range(0..dropped);
+        self.world.members[ids[lost]].disk.rescued.extend(4 * restored + 1..=4 * restored + 4);
+        println!("{:?} lose their disks, and {} has volume {restored} whole", &ids[..lost], ids[lost]);
+        ids[..lost].iter().for_each(|&id| self.world.replace_disk(id));
+        let decodes = |&volume: &Volume| {
+            BTreeSet::from_iter(ids.iter().flat_map(|&id| shards(&self.world, id, volume))).len() >= NEEDED
+        };
+        let volumes = Vec::from_iter((0..dropped).filter(decodes));
+        for volume in Vec::from_iter(volumes.choose_multiple(&mut self.rng, 8).copied().chain([restored])) {
+            let (id, height) = (*ids.choose(&mut self.rng).unwrap(), 4 * volume + 1);
+            let comes = |_| matches!(self.world.ask(id, Question::Block(height)), Answer::Block(..));
+            assert!((0..4).any(comes), "{id} cannot give block {height} {}", self.describe(volume));
+        }
+    }
+
+    fn play(&mut self) {
+        self.change_the_silent();
+        self.grow();
+        for _ in 0..6 {
+            let step = self.rng.random_range(0..4);
+            println!("step {step} with {:?} running, at {:?}", running(&self.world), self.world.now);
+            match step {
+                0 => self.change_the_silent(),
+                1 => self.grow(),
+                2 => self.replace_a_disk(),
+                _ => self.change_the_committee(),
+            }
+        }
+        self.lose_disks();
+    }
+}
+
+fn play(seeds: std::ops::Range<u64>) {
+    let fails = |&seed: &u64| {
+        println!("seed {seed}");
+        std::panic::catch_unwind(|| Model::new(seed).play())
+            .inspect_err(|_| println!("seed {seed} fails"))
+            .is_err()
+    };
+    assert_eq!(Vec::from_iter(seeds.filter(fails)), [0; 0], "these seeds fail");
+}
+
+#[test]
+fn blocks_are_dropped_and_outlast_replaced_disks_while_the_silent_and_the_committee_change() {
+    play(0..12);
+    // One member with under a fifth of the stake has enough shards.
+    play(223..224);
+}
+
+#[test]
+#[ignore = "it takes minutes"]
+fn the_same_holds_for_many_more_seeds() {
+    std::thread::scope(|scope| {
+        (0..4).for_each(|part| _ = scope.spawn(move || play(100 * part + 12..100 * part + 60)))
+    });
+}
