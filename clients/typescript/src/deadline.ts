@@ -37,11 +37,12 @@ export class Deadline extends AbortController {
     if (parent?.aborted) follow();
   }
 
-  renew(): void {
+  renew(leftMs = this.limitMs): void {
     if (this.signal.aborted) return;
     clearTimeout(this.#timer);
-    const expire = () => this.abort(this.timeUp());
-    this.#timer = setTimeout(expire, Math.min(this.limitMs, LONGEST_TIMER_MS));
+    const expire = () =>
+      leftMs > LONGEST_TIMER_MS ? this.renew(leftMs - LONGEST_TIMER_MS) : this.abort(this.timeUp());
+    this.#timer = setTimeout(expire, Math.min(leftMs, LONGEST_TIMER_MS));
   }
 }
 

@@ -39,6 +39,8 @@ export class Hearing {
   #isHealthy = false;
   #news?: { status: Json; at: number };
   #badAnswers = 0;
+  /** Those that were not `busy`. */
+  #failures = 0;
   #checking = 0;
   #askAt = 0;
   /** When the client's own requests last stood in its way. */
@@ -62,7 +64,7 @@ export class Hearing {
   }
 
   get isDown(): boolean {
-    return this.#badAnswers >= QUICK_TRIES;
+    return this.#failures >= QUICK_TRIES && !this.#open.size;
   }
 
   get couldNotAsk(): boolean {
@@ -120,7 +122,9 @@ export class Hearing {
     } catch (failure) {
       if (request.signal.aborted) return;
       this.failure = failure as Error;
-      const isQuick = ++this.#badAnswers < QUICK_TRIES && !hasCode(failure, ["busy"]);
+      const isBusy = hasCode(failure, ["busy"]);
+      if (!isBusy) this.#failures++;
+      const isQuick = ++this.#badAnswers < QUICK_TRIES && !isBusy;
       this.#askAt = Math.min(this.#askAt, time.slots + (isQuick ? 0 : 0.5));
     } finally {
       request.abort();

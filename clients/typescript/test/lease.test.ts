@@ -80,11 +80,14 @@ test("nothing is signed by the height of quick forgers", TIMEOUT, async (context
   await assert.rejects(client.sign(signer, { receiver: shop, amount: 1 }), (known) => known === 2);
 });
 
-test("a survey that finds every node busy does not end a call that has time left", TIMEOUT, async (context) => {
-  const [node, busy]: Node[] = [serving(fresh()), () => [429, { code: "busy" }]];
-  // The survey asks first. The call's own three requests come before its next.
-  const url = await balancer(context, [busy!, node!, node!, node!, busy!, busy!, ...Array<Node>(99).fill(node!)]);
-  assert.equal(await new Client(fresh(), [url], { patienceMs: 6_000 }).height(), 1);
+test("a survey that nobody answers does not end a call that has time left", TIMEOUT, async (context) => {
+  let asked = 0;
+  // The survey asks first, and again with connections that it closes.
+  const node: Node = (url, request) => {
+    const isSurvey = !asked || request.headers.connection === "close";
+    return (isSurvey && ++asked <= 3 ? slowly(500, dead) : serving(fresh()))(url, request);
+  };
+  assert.equal(await new Client(fresh(), [await balancer(context, [node])], { patienceMs: 6_000 }).height(), 1);
 });
 
 /** A forger's own history, and two honest nodes that are further away. */

@@ -1,4 +1,5 @@
-// Runs a client on a simulated clock, against nodes that are functions.
+// Runs a client on a simulated clock, against nodes that are functions. A file that uses it must make no real request, for the
+// timers of `fetch` would be simulated too.
 
 import type { TestContext } from "node:test";
 import { setImmediate as turn } from "node:timers/promises";
