@@ -17,3 +17,5 @@
 **Cost.** A wallet of 0.4.0 refuses a request with a chosen reference, and says to upgrade. Its transfer takes up to 18 bytes more in a slice.
 
 **Test.** `equal_requests_of_one_height_are_each_paid_and_neither_by_the_others_receipt`, and Python's `test_equal_orders_and_requests_of_two_clients_are_never_one_payment`.
+
+TypeScript follows the same rule, and its tests are in `twins.test.ts`.

@@ -11,3 +11,5 @@
 **Cost.** Up to 18 bytes in a slice. A Rust program that reads `expires` of what `sign` gave must read `last_height()`. Before protocol 3, a key's equal orders still share an id, so a lookup by id alone can find the other. `submit` tells them apart.
 
 **Test.** `under_protocol_2_an_outside_signer_or_a_request_gets_a_random_reference_and_no_chosen_one`, `a_lookup_by_id_finds_no_equal_orders_receipt` and `equal_transfers_of_runs_on_two_machines_have_ids_of_their_own`.
+
+TypeScript follows the same rule, and refuses with the check `OldProtocol`. Its tests are in `twins.test.ts`.

@@ -11,3 +11,6 @@
 **Cost.** A payer who has waited a minute asks for the block at its last height.
 
 **Test.** `an_old_unpaid_request_is_proven_to_have_expired_at_a_follower_that_lacks_the_blocks_of_its_life`.
+
+**TypeScript** had the same fault. After `unavailable`, or 24 slots with no outcome, it begins its proof once some node says that the last height has passed. All waiting payments share that one question, so a stall holds no connection for them.
+A model that tested the clients also saw `receipt(id)` of an unpaid id take its whole timeout at validators that had dropped blocks, for `expiry_needed` was not taken as a refusal. It now ends at once, and says to give `{ id, expires }`. The last three tests of `hostile-answers.test.ts` show both.
