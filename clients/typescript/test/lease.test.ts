@@ -108,12 +108,12 @@ test("no request is paid by a height that only a forger has proven", TIMEOUT, as
 
 test("a forger's epoch is not handed over to be trusted, and the rival is, to be kept", TIMEOUT, async (context) => {
   const [hashes, rivals] = [[] as string[], [] as Uint8Array[][]];
+  const end = new AbortController();
   const client = new Client(fresh(), await besideRival(context, afterChanges(1, 77)), {
     onEpoch: (_, hash) => hashes.push(hash),
-    onRival: (files) => rivals.push(files),
-    timeoutMs: 3_000,
+    onRival: (files) => (rivals.push(files), end.abort()),
   });
-  await Promise.allSettled([client.balance(shop), client.height()]);
+  await Promise.allSettled([client.balance(shop, end.signal), client.height(end.signal)]);
   assert.deepEqual([hashes, rivals.length], [[], 1]);
   const restarted = fresh();
   assert.throws(() => rivals[0]!.map((file) => readEpochs(restarted, file)), { check: "Rival" });
