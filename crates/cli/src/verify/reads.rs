@@ -78,8 +78,11 @@ pub(super) fn check_statement(chain: &Chain, receipts: &[Receipt]) -> Result<Ver
         words += &format!("\n{}\n", describe(chain, receipt));
     }
     ensure!(is_in_all(first.sender) || is_in_all(first.receiver), "its transfers are not all of one account");
+    // `statement --newest` gives them in falling order.
+    let positions = receipts.iter().map(Position::of);
     ensure!(
-        receipts.iter().map(Position::of).is_sorted_by(|one, later| one < later),
+        positions.clone().is_sorted_by(|one, next| one < next)
+            || positions.is_sorted_by(|one, next| one > next),
         "it lists a transfer twice, or out of order"
     );
     words += "No statement can prove that it leaves nothing out.";

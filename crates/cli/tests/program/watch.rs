@@ -97,6 +97,12 @@ async fn a_webhook_gets_every_payment_in_order_across_kills_and_a_statement_find
     });
     assert!(statement("--newest").iter().eq(all.iter().rev()));
     assert!(statement("--newest 3").iter().eq(all.iter().rev().take(3)));
+    let newest = folder.ok(&format!("statement {shop} {follower} --newest 3 --json"));
+    folder.write("newest.json", &newest);
+    folder.ok("verify newest.json --kind statement");
+    let lines = Vec::from_iter(newest.lines());
+    folder.write("shuffled.json", [lines[1], lines[0], lines[2]].join("\n"));
+    folder.fails("verify shuffled.json --kind statement", &["out of order"]);
     assert!(statement("--reference =INV7").iter().eq([all.iter().find(|row| row[7] == "'=INV7").unwrap()]));
     let last = &all[PAYMENTS - 1][2];
     let (before, since) = (statement(&format!("--until {last}")), statement(&format!("--since {last}")));
