@@ -6,10 +6,11 @@ use std::collections::{HashMap, HashSet};
 use anyhow::{Result, anyhow, bail, ensure};
 use futures_util::{StreamExt, TryStreamExt, stream};
 use tidewater_api::Account;
-use tidewater_chain::{Address, Money, Payment, Reference};
+use tidewater_chain::{Address, Height, Money, Payment, Reference};
 use tidewater_client::Client;
 use tidewater_ledger::{Rejection, Totals};
 
+use crate::output::progress;
 use crate::table::Row;
 
 /// How many receivers' balances are asked for at once.
@@ -163,6 +164,21 @@ pub(super) async fn schedule(
             .map_err(|error| anyhow!("under the rules that have been announced, {error}"))?;
     }
     Ok(Schedule { places, holds_last_back: empties })
+}
+
+/// Fails at the first of these `rows` whose receiver was frozen at `height` or since, on a node's word. It asks for each account.
+pub(super) async fn check_not_frozen(client: &Client, mut rows: Vec<&Row>, height: Height) -> Result<()> {
+    let (has_guardian, mut seen) =
+        (client.chain().epochs().any(|it| it.money.guardian.is_some()), HashSet::new());
+    rows.retain(|row| has_guardian && seen.insert(row.address));
+    let bar = progress("Checking the receivers", rows.len() as u64);
+    let check = async |&Row { line, address, .. }: &Row| {
+        let is_frozen = client.balance_since(&address, height).await?.frozen;
+        bar.inc(1);
+        ensure!(!is_frozen, "line {line}: {address} is frozen, and only the guardian can thaw it");
+        Ok(())
+    };
+    stream::iter(rows).map(check).buffered(LOOK_UPS).try_collect().await
 }
 
 /// The ledger would refuse such a payout too, but would not say what is lacking in all.

@@ -12,7 +12,7 @@ use super::equal_payments::Restored;
 use super::journal::{Journal, ROWS_NAME};
 use super::plan::{Order, PayoutId, Plan, period_blocks};
 use super::signer::Signer;
-use super::{Run, checks, is_free, is_paid, is_signed, notes, results};
+use super::{Run, checks, is_free, is_paid, is_signed, lacks_receipt, notes, results};
 use crate::block_on;
 use crate::connection::Connection;
 use crate::dates::date;
@@ -245,6 +245,8 @@ impl Payout {
     async fn rehearse(&self, out: Output, run: &Run, new_id: Option<PayoutId>) -> Result<()> {
         let (account, schedule) = run.check().await?;
         let (balance, fees) = (account.balance, checks::fees(&run.client, &account, schedule?.places.len()));
+        checks::check_not_frozen(&run.client, run.rows_at(&run.places(lacks_receipt)), account.height)
+            .await?;
         let (lines, paid, free) = (run.rows.len(), run.places(is_paid).len(), run.places(is_free));
         let total = checks::total(run.rows_at(&free));
         let with_fees = if fees > 0 { format!(" and {fees} in fees") } else { String::new() };

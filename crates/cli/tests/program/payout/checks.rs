@@ -68,3 +68,15 @@ fn the_account_that_a_payouts_fees_open_counts_towards_the_cap() {
     folder.write("rent.csv", table(&[(109, 100), (102, 100), (102, 100)]));
     folder.ok(&folder.with_id(&pay));
 }
+
+#[test]
+fn a_dry_run_names_the_line_of_a_frozen_receiver() {
+    let keys = Folder::new();
+    let rent = Rent::with(256, &format!("--guardian {}", keys.account("guard")));
+    let (folder, dry_run) = (&rent.chain.folder, Rent::unnamed("j --dry-run", &rent.api));
+    folder.write("rent.csv", table(&[(101, 500), (102, 500)]));
+    folder.ok(&dry_run);
+    let (frozen, key) = (account_key(102).address(), keys.path("guard.key"));
+    folder.ok(&format!("freeze {frozen} --key {} --api {}", key.display(), rent.api));
+    folder.fails(&dry_run, &[&format!("line 2: {frozen} is frozen")]);
+}
