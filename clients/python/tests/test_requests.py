@@ -3,6 +3,8 @@
 import asyncio
 import json
 import pickle
+import subprocess
+import sys
 import unittest
 from pathlib import Path
 
@@ -22,6 +24,19 @@ class Requests(unittest.TestCase):
                     with self.assertRaises(Invalid) as refusal:
                         read(case["text"], {})
                     self.assertEqual(str(refusal.exception), case["words"])
+
+    def test_forked_children_draw_references_of_their_own(self):
+        script = f"""
+import os, tidewater
+draw = lambda: tidewater.Payment(sender={ADDRESS!r}, receiver={ADDRESS!r}, amount=5, reference=None, expires=9).reference_hex
+draw()
+for _ in range(4):
+    if not os.fork():
+        print(draw(), flush=True)
+        os._exit(0)
+    os.wait()
+"""
+        self.assertEqual(len(set(subprocess.check_output([sys.executable, "-c", script]).split())), 4)
 
     def test_tagged_addresses(self):
         def read(text, result):

@@ -4,13 +4,14 @@ use std::time::Duration;
 
 use tidewater_chain::{Hash, Height, SignedBarrier};
 
+use crate::duplicates::fresh;
 use crate::{Client, Endpoint};
 
 impl Client {
     /// A height that no block was final above when this was called. Validators sign it together with a random challenge, so it is
     /// no replay. `None` unless those of this client's nodes that answer hold 60% of the stake.
     pub async fn attested_height(&self) -> Option<Height> {
-        let (proven, challenge) = (self.floor.get(), Hash(rand::random()));
+        let (proven, challenge) = (self.floor.get(), Hash(fresh()));
         let path = format!("/v1/barrier/{challenge}");
         let question = |validator: &Endpoint| {
             let (validator, path) = (validator.clone(), &path);

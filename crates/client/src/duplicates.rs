@@ -2,6 +2,9 @@
 
 use std::collections::{BTreeMap, HashSet};
 
+use rand::distr::{Distribution, StandardUniform};
+use rand::rngs::OsRng;
+use rand::{Rng, TryRngCore};
 use tidewater_api::{Code, Problem};
 use tidewater_chain::{Address, Domain, Height, NONCES, Payment, Receipt, Reference, Transfer, TransferId};
 
@@ -56,13 +59,13 @@ impl Client {
         chosen: Option<Reference>,
         set_apart: fn(&Self, Payment) -> Result<Payment, Error>,
     ) -> Result<Payment, Error> {
-        let reference = chosen.unwrap_or_else(|| Reference(rand::random()));
+        let reference = chosen.unwrap_or_else(|| Reference(fresh()));
         let payment = self.prepare(sender, receiver, amount, reference).await?;
         if chosen.is_some() { set_apart(self, payment) } else { Ok(payment) }
     }
 
     pub(crate) fn new_nonce(&self) -> Result<u32, Error> {
-        self.allows_nonces().then(|| rand::random_range(0..NONCES)).ok_or_else(|| {
+        self.allows_nonces().then(|| fresh::<u32>() % NONCES).ok_or_else(|| {
             Error::Invalid(Problem {
                 title: "Before protocol 3, another order with this reference could share its payment".into(),
                 ..Problem::new(Code::Other, "leave out the reference, or upgrade the chain")
@@ -73,6 +76,14 @@ impl Client {
     pub(crate) fn allows_nonces(&self) -> bool {
         self.chain().rules_at(self.floor.get() + 1).allows_nonces()
     }
+}
+
+/// A value that no other process draws. A thread's own generator would give the same in every forked child.
+pub(crate) fn fresh<T>() -> T
+where
+    StandardUniform: Distribution<T>,
+{
+    OsRng.unwrap_err().random()
 }
 
 /// Takes a `receipt` with the id of `sent` for its own only if it has its signature. Nobody but the sender can make another.

@@ -7,11 +7,12 @@ use tidewater_chain::{
     AccountKey, Address, BadRequest, HidesTag, Payee, Payment, PaymentRequest, Receipt, Reference, Transfer,
 };
 
+use crate::duplicates::fresh;
 use crate::{AccountSigner, Client, Error, SignerError, attach, message_to_sign};
 
 /// The reference of a payment to `payee`: one that is `chosen`, or else a new one. It carries the tag, if there is one.
 pub fn reference_for(payee: &Payee, chosen: Option<Reference>) -> Result<Reference, HidesTag> {
-    chosen.map_or_else(|| Ok(payee.reference(Reference(rand::random()))), |it| payee.check_reference(it))
+    chosen.map_or_else(|| Ok(payee.reference(Reference(fresh()))), |it| payee.check_reference(it))
 }
 
 impl Client {
@@ -70,11 +71,15 @@ impl Client {
             request.expires <= self.chain().last_expiry(self.floor.get() + 1)
                 && (request.nonce.is_none() || self.allows_nonces())
         };
-        if is_payable() || self.shared_height().await.map(|_| is_payable())? {
+        // Nodes that are behind would make a request look early that may have been paid.
+        if is_payable()
+            || self.shared_height().await.map(|_| is_payable())?
+            || self.current_height().await.map(|_| is_payable())?
+        {
             return Ok(payment);
         }
         Err(Error::Invalid(Problem {
-            title: "The request expires too far ahead to be paid now, or the nodes are behind".into(),
+            title: "The request expires too far ahead to be paid now".into(),
             ..Problem::new(Code::TooEarly, "this call signed nothing")
         }))
     }

@@ -9,7 +9,7 @@ use tidewater_api::{Code, TransferStatus};
 use tidewater_chain::{AccountKey, Address, Hash, Height, Payment, Receipt, Reference, Transfer, Verifier};
 use tokio::time::{Instant, sleep, timeout};
 
-use crate::duplicates::own_receipt;
+use crate::duplicates::{fresh, own_receipt};
 use crate::failover::{Heard, until};
 use crate::{Client, Endpoint, Error, Fault, Timing};
 
@@ -47,7 +47,7 @@ impl Client {
 
     /// Signs what [`Self::prepare`] gave, with a [mark](AccountKey::marked) that no other call has.
     pub fn sign_prepared(&self, key: &AccountKey, payment: Payment) -> Transfer {
-        key.marked(&Hash(rand::random())).sign(&self.chain().id(), payment)
+        key.marked(&Hash(fresh())).sign(&self.chain().id(), payment)
     }
 
     /// A payment that is [distinct](Self::distinct). If another order may have its reference, give it [a nonce](Self::with_nonce).

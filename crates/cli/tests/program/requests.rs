@@ -9,7 +9,7 @@ use tidewater_client::{Client, Error};
 
 use crate::books::watched;
 use crate::common::{Folder, Process, eventually, free_ports};
-use crate::payout::{balance, get};
+use crate::payout::{balance, get, problem, proxy};
 
 /// A chain whose one validator and follower run, and an empty account there.
 struct Shop {
@@ -134,6 +134,25 @@ async fn a_request_of_another_chain_or_amount_or_far_ahead_is_not_signed_and_a_l
     shop.folder.fails(&shop.scan(late), &["expired at height 1"]);
     assert_eq!(client.pay_request(&key, &late).await, Err(Error::Expired(1)));
     assert_eq!(shop.takings(), 0);
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_request_is_not_called_invalid_by_the_height_of_a_node_that_is_cut_off() {
+    let mut chain = crate::chain::Chain::prepare_with(&[1], 0, "--replay-window 32");
+    chain.launch();
+    let (folder, api) = (&chain.folder, format!("127.0.0.1:{}", chain.port(0)));
+    let (old, later) = (get(&api, "/v1/status"), chain.height(0).map(|it| it + 64));
+    let cut_off = proxy(&api, move |request| match request.contains("/v1/barrier") {
+        true => problem(503, "unavailable"),
+        false => request.contains("/v1/status").then(|| (200, old.clone())),
+    });
+    eventually("the chain goes on", || chain.height(0) > later);
+    let request = folder.ok(&format!("request --to {} --amount 250 --api {api}", folder.account("bo")));
+    let known = Chain::from_json(folder.read("genesis.json").as_bytes()).unwrap();
+    let client = Client::new(Arc::new(known), vec![cut_off.parse().unwrap()]);
+    let outcome =
+        client.prepare_request(folder.account("cy").parse().unwrap(), &request.parse().unwrap()).await;
+    assert!(matches!(outcome, Err(Error::Unanswered(_))), "{outcome:?}");
 }
 
 #[test]

@@ -176,7 +176,7 @@ fn a_journal_that_is_restored_from_a_backup_pays_no_line_again() {
 /// A status and a body.
 type Answer = (u16, String);
 
-fn problem(status: u16, code: &str) -> Option<Answer> {
+pub(crate) fn problem(status: u16, code: &str) -> Option<Answer> {
     Some((status, format!(r#"{{"type":"","title":"","status":{status},"detail":"","code":"{code}"}}"#)))
 }
 
