@@ -77,6 +77,11 @@ impl PaymentRequest {
         self.0.expires
     }
 
+    #[getter]
+    fn nonce(&self) -> Option<u32> {
+        self.0.nonce
+    }
+
     /// Whether `receipt` is of this very request, on its chain. Anyone may have paid.
     fn is_paid_by(&self, receipt: &Receipt) -> bool {
         self.0.asks_for(&receipt.chain_id, &receipt.verified.transfer.payment)

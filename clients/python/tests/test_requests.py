@@ -60,6 +60,7 @@ for _ in range(4):
         def read(text, _):
             it = pickle.loads(pickle.dumps(PaymentRequest(text)))
             fields = {"receiver": it.receiver, "amount": str(it.amount), "expires": it.expires}
+            fields |= {} if it.nonce is None else {"nonce": it.nonce}
             return fields | {"reference": it.reference_hex, "chain": it.chain_id}
 
         self.judge(VECTORS["requests"], read)

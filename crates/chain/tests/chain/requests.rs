@@ -57,6 +57,7 @@ fn requests() -> Vec<Case<PaymentRequest, BadRequest>> {
     let request = paid().1;
     let (uri, receiver) = (request.to_string(), request.receiver.to_string());
     let with = |ours: &str, theirs: &str| uri.replacen(ours, theirs, 1);
+    let with_nonce = |nonce: &str| with("&reference", &format!("&nonce={nonce}&reference"));
     let highest = PaymentRequest { amount: Tag::MAX, expires: (1 << 53) - 1, ..request };
     let in_capitals = with("tidewater", "TIDEWATER").replace(&receiver, &receiver.to_uppercase());
     vec![
@@ -64,6 +65,17 @@ fn requests() -> Vec<Case<PaymentRequest, BadRequest>> {
         ("the highest numbers", highest.to_string(), Ok(highest)),
         ("the scheme and the address in capitals", in_capitals, Ok(request)),
         ("another order", with("amount=100&", "") + "&amount=100", Ok(request)),
+        ("a nonce", with_nonce("77"), Ok(PaymentRequest { nonce: Some(77), ..request })),
+        ("the nonce 0", with_nonce("0"), Ok(PaymentRequest { nonce: Some(0), ..request })),
+        ("a nonce of 2^27", with_nonce("134217728"), Err(Field("nonce"))),
+        ("a nonce with a leading zero", with_nonce("077"), Err(Field("nonce"))),
+        ("an empty nonce", with_nonce(""), Err(Field("nonce"))),
+        ("two nonces", with_nonce("7&nonce=7"), Err(Field("nonce"))),
+        (
+            "a nonce beside a height of 2^36",
+            with("expires=200", "expires=68719476736&nonce=7"),
+            Err(Field("nonce")),
+        ),
         ("only an address", receiver.clone(), Err(Scheme)),
         ("another scheme", with("tidewater", "tidewat\u{e9}r"), Err(Scheme)),
         ("a mistyped address", with("tide1q", "tide1p"), Err(BadAddress::Typo.into())),
@@ -101,6 +113,7 @@ fn rivals() -> Vec<(&'static str, PaymentRequest, bool)> {
         ("for less", PaymentRequest { amount: Tag::MIN, ..request }, false),
         ("of another sale", PaymentRequest { reference: Reference([7; 16]), ..request }, false),
         ("a later one with the same terms", PaymentRequest { expires: 201, ..request }, false),
+        ("one with the same terms and a nonce", PaymentRequest { nonce: Some(0), ..request }, false),
     ]
 }
 
@@ -156,8 +169,12 @@ fn the_published_request_vectors_are_what_the_code_makes() {
             "reference": it.reference(Reference([0xee; 16])) })
     };
     let request = |it: PaymentRequest| {
-        json!({ "receiver": it.receiver, "amount": it.amount.to_string(), "expires": it.expires,
-            "reference": it.reference, "chain": it.chain_id })
+        let mut fields = json!({ "receiver": it.receiver, "amount": it.amount.to_string(), "expires": it.expires,
+            "reference": it.reference, "chain": it.chain_id });
+        if let Some(nonce) = it.nonce {
+            fields["nonce"] = nonce.into();
+        }
+        fields
     };
     let rival = |(name, request, paid): (_, PaymentRequest, _)| json!({ "name": name, "uri": request.to_string(), "paid": paid });
     let made = render(&[
