@@ -14,7 +14,7 @@ A survivor restored a backup that it had made in the stall, and voted again in t
 **Where it differs from the review's plan.**
 
 - The log holds the intents, not their hash. With a file too, a crash between the two writes would have lost intents that had been acknowledged.
-- Intents are still dropped when no anchor vouches, for the log may then be a backup.
+- Intents are still dropped when no anchor vouches, for the log may then be a backup. The first version dropped only those that it could read, so one on a bad page came back with the page.
 - A restriction does not mark the anchor as having voted, and does not move it for a log without a fence. A new machine that noted a dispute would otherwise have seemed to have voted just now, and its next start would have compared no histories.
 
 **What is left.** A backup that is restored after a reboot, and then confirmed, still undoes a testament, as it undoes votes (L5). A folder that 0.4.0 closed is safe from its backups only once this release has opened it.

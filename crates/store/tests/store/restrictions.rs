@@ -81,3 +81,21 @@ fn a_restriction_makes_no_anchor_vouch_and_intents_that_none_vouched_for_stay_dr
     assert!(it.open().recovered.is_anchored);
     assert_eq!(it.intents(), 0);
 }
+
+#[test]
+#[cfg(target_os = "linux")]
+fn an_intent_that_a_start_could_not_read_stays_dropped_once_it_can_be_read() {
+    let it = Validator::new();
+    let mut store = it.open();
+    store.log.restrict(an_intent()).unwrap();
+    (0..300).for_each(|_| append(&mut store, &[Record::Leading(8)]));
+    store.log.sync().unwrap();
+    drop(store);
+    crate::bad_sectors::spoil(&it.0.segment(), 0);
+    let mut log = it.open().log;
+    log.append(&Record::Fence(12)).and_then(|()| log.sync()).unwrap();
+    drop(log);
+    crate::bad_sectors::heal(&it.0.path(""));
+    assert!(it.open().recovered.is_anchored);
+    assert_eq!(it.intents(), 0);
+}

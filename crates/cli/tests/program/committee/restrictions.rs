@@ -94,7 +94,7 @@ fn a_backup_from_a_stall_brings_no_withdrawn_intent_back() {
     chain.restore(0..1);
     chain.start(chain.all());
     chain.votes_in(0, chain.all());
-    assert_eq!(chain.folder.ok(&Chain::on(0, "intents")), "None.");
+    chain.folder.fails(&Chain::on(0, &format!("withdraw {removal}")), &["no such intent"]);
 }
 
 #[test]

@@ -1,12 +1,14 @@
 //! A chain that loses over 40% of its stake for good.
 
-use std::net::UdpSocket;
+use std::io::Write;
+use std::net::{TcpStream, UdpSocket};
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::sync::{Arc, mpsc};
 use std::thread;
 use std::time::{Duration, Instant};
 
 use serde_json::Value;
+use tidewater_chain::{AccountKey, Address, Payment, Reference};
 
 use crate::chain::Chain;
 use crate::common::eventually;
@@ -297,6 +299,25 @@ fn an_export_writes_nothing_to_its_folder_and_takes_a_damaged_one_only_when_told
     chain.each(0..1, "diff -r v#/data copy#");
 }
 
+#[test]
+fn an_export_lists_an_address_that_no_key_has_as_a_comment_which_genesis_passes_over() {
+    let (mut chain, key) = (Chain::launched(1), AccountKey::from_seed(&[7; 32]));
+    let (sender, receiver) = (key.address(), Address(std::array::from_fn(|it| if it == 0 { 2 } else { 0 })));
+    chain.folder.ok(&format!("transfer --key shop.key --to {sender} --amount 7 {}", chain.api()));
+    let expires = chain.height(0).unwrap() + 200;
+    let payment = Payment { sender, receiver, amount: 7, reference: Reference([0; 16]), expires };
+    // The program would refuse to send it.
+    let body = serde_json::to_string(&key.sign(&chain.folder.chain_id(), payment)).unwrap();
+    let head = format!("Content-Type: application/json\r\nContent-Length: {}", body.len());
+    let mut stream = TcpStream::connect(("127.0.0.1", chain.port(0))).unwrap();
+    write!(stream, "POST /v1/transfers HTTP/1.0\r\n{head}\r\n\r\n{body}").unwrap();
+    eventually("it is paid", || chain.get(0, &format!("/v1/accounts/{receiver}")).contains("\"7\""));
+    chain.goes_on();
+    chain.kill(0..1);
+    assert_eq!(chain.folder.json(&Chain::on(0, "export out.csv"))["keyless"], 1);
+    chain.folder.ok("genesis --name heir --balances out.csv --out heir 0.json=1");
+}
+
 impl Chain {
     /// Stops all between the announcement of a change and its boundary.
     fn stall_in_a_change(&mut self) {
@@ -335,5 +356,20 @@ mod known_issues {
         let steps = [(0, "testament 0.testament"), (1, "testament 1.testament"), (0, BOTH)];
         let passes = |(id, command)| chain.folder.run(&Chain::on(id, command)).status.success();
         assert!(steps.into_iter().all(passes), "it refuses a succession");
+    }
+
+    #[test]
+    #[should_panic(expected = "below the least balance")]
+    fn an_export_opens_a_chain_with_the_old_flags_though_its_fee_account_holds_little() {
+        let fees = AccountKey::from_seed(&[7; 32]).address();
+        let flags = format!("--fee 2 --max-fee 5 --fee-account {fees} --least-balance 100");
+        let mut chain = Chain::prepare_with(&[1], 0, &flags);
+        chain.launch();
+        let payee = chain.folder.account("payee.key");
+        chain.folder.ok(&format!("transfer --key shop.key --to {payee} --amount 700 {}", chain.api()));
+        chain.goes_on();
+        chain.kill(0..1);
+        chain.folder.ok(&Chain::on(0, "export out.csv"));
+        chain.folder.ok(&format!("genesis --name heir --balances out.csv --out heir {flags} 0.json=1"));
     }
 }
