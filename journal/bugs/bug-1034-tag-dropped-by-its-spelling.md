@@ -6,7 +6,7 @@
 
 **Cause.** The check refused only a cell that parsed as a tag, under a heading with that whole word. So what it could not read passed.
 
-**Fix.** It refuses whatever looks like a number or a failed formula, unless that spells the tag which the payment carries. A word of a heading may have been run together with others, which also holds for currencies, references and outcomes. `memo` and `dt` count too, if the whole cell is a number and no date. A currency or an outcome is seen inside `'…` and `="…"`.
+**Fix.** It refuses whatever looks like a number or a failed formula, unless that spells the tag which the payment carries. A word of a heading may have been run together with others, which also holds for currencies, references and outcomes. `memo` and `dt` count too, if the whole cell is a number and no date. A currency or an outcome is seen inside `'…` and `="…"`. Variants of a file then showed that `EUR.` and full-width letters passed too, which they no longer do.
 
 **Cost.** A file with a plain number under `memo`, or under a word such as `Zahltag`, is refused until that column is renamed.
 

@@ -33,10 +33,13 @@ pub(super) fn parse_amount(cell: &str, currency: Option<Currency>) -> Result<Non
 
 /// Whether `text` is the name of the chain's currency, or of a common one.
 pub(super) fn is_currency(text: &str, currency: Option<Currency>) -> bool {
-    let is_ours = currency.is_some_and(|it| it.code().eq_ignore_ascii_case(text));
-    is_ours
-        || (1..=8).contains(&text.len())
-            && COMMON_CURRENCIES.split(' ').any(|it| it.eq_ignore_ascii_case(text))
+    // East Asian keyboards type the letters of ASCII at full width.
+    let narrow =
+        |it: char| if ('！'..='～').contains(&it) { (u32::from(it) - 0xfee0) as u8 as char } else { it };
+    let letters = text.trim_end_matches('.').chars().map(|it| narrow(it).to_ascii_uppercase());
+    let is_code = |code: &str| letters.clone().eq(code.chars().map(|it| it.to_ascii_uppercase()));
+    currency.is_some_and(|it| is_code(it.code()))
+        || (1..=16).contains(&text.len()) && COMMON_CURRENCIES.split(' ').any(is_code)
 }
 
 /// The first word of `text` that is a currency.

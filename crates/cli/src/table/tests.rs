@@ -233,7 +233,7 @@ fn a_currency_is_seen_however_a_spreadsheet_has_spelled_it_or_its_heading() {
     for heading in ["CURRENCYCODE", "payoutcurrency", "Currencies"] {
         assert_refused(&format!("address,amount,{heading}\n@,12.00 EUR,TRY"), "this chain's is EUR");
     }
-    for cell in ["'USD", "=\"USD\""] {
+    for cell in ["USD.", "ＵＳＤ", "'USD", "=\"USD\""] {
         assert_refused(&format!("address,amount,asset\n@,1200,{cell}"), "this chain's is EUR");
     }
     assert_pays("address,amount,currency,preference\n@,12.00 EUR,'EUR,a", 1200, "");
