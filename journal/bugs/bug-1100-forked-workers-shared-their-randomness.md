@@ -8,6 +8,6 @@
 
 **Fix.** They come from the system at each draw, and so do the guardian's references and the challenge of a barrier. The weights of a batch of signatures still come from the thread, for they need only be secret.
 
-**Cost.** Up to two system calls for each signature.
+**Cost.** Some system calls for each signature. With the nonce of [bug 1036](bug-1036-two-orders-were-one.md), Python signs 20,000 orders with references in 0.80 s, against 0.60, on a busy machine.
 
 **Test.** Python's `test_forked_children_draw_references_of_their_own`.
