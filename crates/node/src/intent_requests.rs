@@ -1,5 +1,7 @@
 //! Answers what the operator asks about intents, over its local channel.
 
+use std::time::Duration;
+
 use anyhow::{Context, Result, ensure};
 use serde::{Deserialize, Serialize};
 use tidewater_api::IntentStatus;
@@ -8,6 +10,9 @@ use tidewater_validator::{IntentStanding, Validator};
 
 use crate::intents::describe;
 use crate::runtime::Handle;
+
+const LOOKS: usize = 50;
+const LOOK_INTERVAL: Duration = Duration::from_millis(20);
 
 const STOPPING: &str = "the validator is stopping; run this again once it is back";
 
@@ -25,10 +30,17 @@ pub struct IntentBook {
 }
 
 pub(crate) async fn book(node: &Handle) -> Result<IntentBook> {
-    let (height, standings) = look(node).await?;
+    let (given, (mut height, mut standings)) = (node.intents.given(), look(node).await?);
+    // The machine takes new intents in at its next tick, unless it has retired.
+    for _ in 0..LOOKS {
+        if given.iter().all(|intent| standings.iter().any(|it| it.id == intent.id())) {
+            break;
+        }
+        tokio::time::sleep(LOOK_INTERVAL).await;
+        (height, standings) = look(node).await?;
+    }
     let epochs = node.chain.epochs().filter_map(|it| it.proof.as_deref().cloned()).collect();
     let standings = standings.into_iter().map(|it| ((*it.intent).clone(), describe(&node.chain, it)));
-    let given = node.intents.given();
     Ok(IntentBook { height, epochs, given, standings: standings.collect() })
 }
 

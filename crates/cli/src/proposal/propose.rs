@@ -5,8 +5,7 @@ use std::time::Duration;
 
 use anyhow::{Context, Result, bail, ensure};
 use tidewater_chain::{
-    Chain, Change, Committee, Entry, Epoch, Height, Member, MemberNumber, PROTOCOL, Parameter, Proposal,
-    Stake,
+    Chain, Change, Committee, Entry, Epoch, Height, Member, MemberNumber, Parameter, Proposal, Stake,
 };
 
 use super::summary::Summary;
@@ -156,7 +155,7 @@ impl Changes {
             }
         }
         // An upgrade shuts out old clients, so it rides on another change only where that needs it.
-        let unasked = if changes.is_empty() { PROTOCOL } else { rules.protocol.max(2) };
+        let unasked = rules.protocol.max(2);
         let protocol = Some(self.protocol.unwrap_or(unasked)).filter(|&it| it != rules.protocol);
         changes.extend(protocol.map(Parameter::Protocol).map(Change::Set));
         ensure!(

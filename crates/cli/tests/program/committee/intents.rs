@@ -201,3 +201,23 @@ fn a_restart_that_has_no_turn_before_its_timeout_says_so_at_once() {
     let command = format!("await-restart --downtime 60 --timeout 100 {}", chain.api());
     chain.folder.fails(&command, &["has no turn in the next", "--downtime"]);
 }
+
+#[test]
+fn a_proposal_with_no_option_does_not_move_a_chain_to_the_latest_protocol() {
+    let chain = Chain::founded(&[1], 0, "--protocol 2");
+    chain.folder.fails(&format!("propose {}", chain.api()), &["say what is to change"]);
+}
+
+#[test]
+fn the_first_answer_after_a_start_lists_the_intents() {
+    let mut chain = Chain::founded(&[1; 2], 0, "");
+    let intent = chain.intend(0, "--stake v1=2");
+    chain.kill(0..1);
+    chain.start(0..1);
+    let mut said = Vec::new();
+    eventually("an answer", || {
+        said = chain.folder.run(&Chain::on(0, "intents")).stdout;
+        !said.is_empty()
+    });
+    assert!(String::from_utf8(said).unwrap().contains(&intent));
+}
