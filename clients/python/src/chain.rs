@@ -4,7 +4,7 @@ use std::path::PathBuf;
 use std::sync::Arc;
 
 use pyo3::prelude::*;
-use tidewater_chain::{self as chain, AccountKey, AsOf, BalanceProof, Genesis, Hash, Height, Signature};
+use tidewater_chain::{self as chain, AccountKey, BalanceProof, Genesis, Hash, Height, Signature};
 use tidewater_client::{CachingVerifier, Epochs, message_to_sign};
 
 use crate::books::Books;
@@ -76,8 +76,7 @@ impl Chain {
     fn verify(&self, py: Python<'_>, receipt: &str, not_before: Height) -> PyResult<Receipt> {
         self.check_trusted()?;
         let receipt = parse_receipt(receipt)?;
-        self.epochs.go_offline();
-        py.detach(|| receipt.verify(&AsOf::now(&self.verifier))).map_err(of_proof)?;
+        py.detach(|| receipt.verify(&self.verifier)).map_err(of_proof)?;
         if receipt.block.header.height < not_before {
             return Err(not_proven(format!("the receipt is of a height before {not_before}")));
         }
@@ -90,10 +89,7 @@ impl Chain {
         let address = values::address(address)?;
         let proof: BalanceProof = serde_json::from_str(without_mark(proof))
             .map_err(|error| not_proven(format!("this is not a balance proof: {error}")))?;
-        Ok((
-            py.detach(|| proof.verify(&address, &AsOf::latest(&self.verifier))).map_err(of_proof)?,
-            proof.snapshot.height(),
-        ))
+        Ok((py.detach(|| proof.verify(&address, &self.verifier)).map_err(of_proof)?, proof.snapshot.height()))
     }
 
     /// Checks all of a file from `Client.save_snapshot`, and gives the supply and the balances of `addresses` at its one height.
@@ -107,7 +103,7 @@ impl Chain {
         not_before: Height,
     ) -> PyResult<Books> {
         self.check_trusted()?;
-        py.detach(|| Books::read(&path, addresses, not_before, &AsOf::latest(&self.verifier)))
+        py.detach(|| Books::read(&path, addresses, not_before, &self.verifier))
     }
 
     /// What the sender paid besides the amount, unless the receipt's epoch is not known.

@@ -9,9 +9,9 @@ use zerocopy::IntoBytes;
 
 use crate::keys::{VOTE_SUITE, parse_point};
 use crate::{
-    Aggregate, Approval, BlockId, Chain, Committee, Domain, Epoch, Hash, Header, Payment, ProofError,
-    Proposal, Seal, Signature, SignedSlice, SignedVote, SliceHeader, Slot, Transfer, ValidatorId,
-    ValidatorKeys, Vote, VoteSignature,
+    Aggregate, Approval, BlockId, Chain, Committee, Domain, Epoch, Hash, Payment, ProofError, Proposal, Seal,
+    Signature, SignedSlice, SignedVote, SliceHeader, Slot, Transfer, ValidatorId, ValidatorKeys, Vote,
+    VoteSignature,
 };
 
 /// A value whose signatures have been checked.
@@ -50,11 +50,6 @@ pub trait Verifier: Send + Sync {
 
     /// Whether hashes are known to tie `block` to the present, so that it does not matter who has certified it.
     fn has_tied(&self, _block: &BlockId) -> bool {
-        false
-    }
-
-    /// Whether the present epoch was only taken for that, and is yet to begin by the date of a `certified` header.
-    fn is_too_soon(&self, _certified: &Header) -> bool {
         false
     }
 
@@ -201,8 +196,8 @@ impl Verifier for Chain {
         self
     }
 
-    fn is_too_soon(&self, certified: &Header) -> bool {
-        self.is_boundary_to_come(certified)
+    fn present(&self) -> &Epoch {
+        self.taken_as_begun()
     }
 
     fn sum(&self, signatures: &[VoteSignature]) -> Option<VoteSignature> {

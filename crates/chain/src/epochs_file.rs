@@ -76,8 +76,7 @@ impl Chain {
     /// A `trusted` hash is some [`crate::Epoch::hash`], which the file must reach. It vouches for that change and all before it,
     /// so their signatures are not checked, and keys that had been retired by then can forge no other.
     ///
-    /// A file cannot say that its last change has yet to take effect, so that counts as [begun](Self::on_begun), unless
-    /// [dates show otherwise](Self::is_boundary_to_come).
+    /// A file cannot say that its last change has yet to take effect, so that counts as [begun](Self::on_begun).
     pub fn read_epochs(&self, file: &[u8], trusted: Option<Hash>) -> Result<(), EpochsFileError> {
         self.read_epochs_sparing(file, trusted, &mut CheckedChanges::default())
     }
@@ -107,8 +106,7 @@ impl Chain {
         let proofs = self.parse_epochs(file)?;
         let last = proofs.len() as EpochNumber;
         self.add_changes(proofs, trusted, check, checked)?;
-        self.epochs().filter(|it| Some(it.hash) == trusted).for_each(|it| self.on_begun(it.number));
-        self.on_listed(last);
+        self.on_begun(last);
         Ok(())
     }
 

@@ -80,9 +80,7 @@ impl FinalityProof {
         }
         let block = self.verify_signed(verifier)?;
         match verifier.check_not_retired(certified.slot) {
-            Err(_) if verifier.has_tied(&certified.id(&chain.id())) || verifier.is_too_soon(certified) => {
-                Ok(block)
-            }
+            Err(_) if verifier.has_tied(&certified.id(&chain.id())) => Ok(block),
             verdict => verdict.map(|()| block),
         }
     }

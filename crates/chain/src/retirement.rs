@@ -3,19 +3,19 @@
 //! if hashes tie them to the present. It is *overturned* too if such keys could sign by themselves. See `docs/design/epochs.md`.
 
 use std::collections::HashMap;
-use std::sync::atomic::{AtomicU32, Ordering::Relaxed};
+use std::sync::atomic::{AtomicBool, AtomicU32, Ordering::Relaxed};
 use std::sync::{Mutex, PoisonError};
-use std::time::{Duration, UNIX_EPOCH};
+use std::time::Duration;
 
-use crate::{Chain, Committee, Epoch, EpochNumber, Hash, Header, quorum};
+use crate::{Chain, Committee, Epoch, EpochNumber, Hash, quorum};
 
 /// What a [`Chain`] knows of who has retired.
 #[derive(Debug, Default)]
 pub(crate) struct Retirement {
     begun: AtomicU32,
     presumed: AtomicU32,
-    /// The last epoch of a file, which cannot say whether that has begun.
-    listed: AtomicU32,
+    /// Whether its owner is told of each boundary, though it may execute no blocks.
+    pub(crate) sees_boundaries: AtomicBool,
     /// By the ids of a past and a present committee. A verdict sorts a committee, and every receipt needs one.
     verdicts: Mutex<HashMap<[Hash; 2], bool>>,
 }
@@ -52,14 +52,16 @@ impl Chain {
         self.retirement.begun.fetch_max(epoch, Relaxed);
     }
 
-    /// Has `epoch` count as begun, but for what [`Self::is_boundary_to_come`] allows.
-    pub(crate) fn on_listed(&self, epoch: EpochNumber) {
-        self.retirement.listed.fetch_max(epoch, Relaxed);
-    }
-
     /// Has `epoch` count as begun until the next call. That is for a validator's trusted hash, which may be set too soon.
     pub fn presume_begun(&self, epoch: EpochNumber) {
         self.retirement.presumed.store(epoch, Relaxed);
+    }
+
+    /// The epoch by which it judges who has retired. Only a node sees boundaries pass. For anyone else each known change has taken
+    /// effect, since no clock can show otherwise.
+    pub(crate) fn taken_as_begun(&self) -> &Epoch {
+        let is_node = self.executes_blocks() || self.retirement.sees_boundaries.load(Relaxed);
+        if is_node { self.begun() } else { self.latest_epoch() }
     }
 
     /// The latest known epoch that is known or presumed to have begun.
@@ -71,29 +73,7 @@ impl Chain {
 
     /// The same without any presumption, and so fit to be remembered.
     pub fn surely_begun(&self) -> &Epoch {
-        let Retirement { begun, listed, .. } = &self.retirement;
-        self.epoch(begun.load(Relaxed).max(listed.load(Relaxed)).into())
-            .unwrap_or_else(|| self.latest_epoch())
-    }
-
-    /// Whether only the latest change retires the signers of a `certified` header, and by this machine's clock there has not been
-    /// time for the blocks up to its boundary, since that header or since the announcement. Their dates are true, unless the change
-    /// overturns the committee. So a check that can ask nobody need not refuse a shop's receipts for the minutes that it takes.
-    pub fn is_boundary_to_come(&self, certified: &Header) -> bool {
-        let (Retirement { begun, presumed, .. }, coming) = (&self.retirement, self.latest_epoch());
-        let Some(proof) = &coming.proof else { return false };
-        let announcement = proof.block.header();
-        let ending = self.epoch_at(announcement.slot);
-        let shows_it = |header: &Header| {
-            let dated = Duration::from_millis(header.time.unix_ms);
-            let age = UNIX_EPOCH.elapsed().unwrap_or_default().abs_diff(dated);
-            self.epoch_at(header.slot).number == ending.number
-                && ending.rules.slots_in(age) < coming.first_height.saturating_sub(header.height)
-        };
-        coming.number > begun.load(Relaxed).max(presumed.load(Relaxed))
-            && !self.is_retired_by(self.epoch_at(certified.slot), ending)
-            && !self.is_overturned_by(ending, coming)
-            && [certified, announcement].into_iter().any(shows_it)
+        self.epoch(self.retirement.begun.load(Relaxed).into()).unwrap_or_else(|| self.latest_epoch())
     }
 
     /// A validator that has had no news for so long may have missed a whole change of committee.

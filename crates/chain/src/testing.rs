@@ -152,6 +152,8 @@ impl TestChain {
         header: Header,
         history: &HistoryPeaks,
     ) -> EpochChangeProof {
+        // A chain that makes changes stands for a node's.
+        self.chain.retirement.sees_boundaries.store(true, std::sync::atomic::Ordering::Relaxed);
         let change =
             EpochChange::new(&self.chain, epoch_of(header.slot) as u32, header.height, approved, history);
         let header = Header { slices: 1, register: change.hash(&self.chain.id()), ..header };

@@ -54,7 +54,6 @@ impl Renew {
         places.into_iter().zip(&new).for_each(|(place, proof)| *place = json!(proof));
 
         let text = laid_out_like(&text, &document)?;
-        epochs.chain().on_begun(epochs.chain().latest_epoch().number);
         Saved::parse(text.clone())?.check(epochs.chain()).context(forged())?;
 
         let path = self.out.as_ref().unwrap_or(&self.file);

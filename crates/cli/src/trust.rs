@@ -54,10 +54,9 @@ impl Trust {
         files: impl IntoIterator<Item: AsRef<Path>>,
     ) -> Result<Epochs> {
         let chain = Arc::new(files::read_chain(&genesis.path)?);
-        let mut epochs = Epochs::new(chain.clone()).trusting(self.trusted.hash);
-        if let Some(file) = remembered(&chain) {
-            epochs = epochs.remembered_in(file).map_err(escaped)?;
-        }
+        let epochs = Epochs::new(chain.clone()).trusting(self.trusted.hash);
+        // With no home, no file can be made at the empty path either, so a rival is marked in the temporary folder.
+        let epochs = epochs.remembered_in(remembered(&chain).unwrap_or_default()).map_err(escaped)?;
         checked::with_changes(&chain, |checked| {
             files.into_iter().try_for_each(|path| read_sparing(&epochs, path.as_ref(), checked))
         })?;
@@ -72,7 +71,6 @@ impl Trust {
             "no known epoch has the trusted hash: {} is missing, behind or forged. Fetch it with `tidewater epochs`",
             self.file(genesis).display()
         );
-        epochs.go_offline();
         Ok(epochs.chain().clone())
     }
 

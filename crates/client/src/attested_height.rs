@@ -11,6 +11,7 @@ impl Client {
     /// A height that no block was final above when this was called. Validators sign it together with a random challenge, so it is
     /// no replay. `None` unless those of this client's nodes that answer hold 60% of the stake.
     pub async fn attested_height(&self) -> Option<Height> {
+        self.lease().await.ok()?;
         let (proven, challenge) = (self.floor.get(), Hash(fresh()));
         let path = format!("/v1/barrier/{challenge}");
         let question = |validator: &Endpoint| {
@@ -28,6 +29,7 @@ impl Client {
                 .or((!barriers.is_empty()).then_some(self.timing.patience * 2))
         };
         let barriers = self.roster.survey(&self.timing, question, wait).await.ok()?;
+        self.lease().await.ok()?;
         attested(&Vec::from_iter(&barriers))
     }
 }

@@ -21,7 +21,7 @@ impl Client {
     }
 
     async fn current_balance(&self, address: &Address, needs_epochs: bool) -> Result<Account, Error> {
-        let answer = self.roster.ask(&self.timing, |validator| async {
+        let answer = self.ask(|validator| async {
             let (status, barrier) = (self.serving(validator).await?, self.barrier(validator).await?);
             // The balance itself is right without this.
             if let (Err(fault), true) = (self.renew_status(validator, &status, barrier).await, needs_epochs) {
@@ -35,6 +35,7 @@ impl Client {
     /// Like [`Self::balance`], on the word of more than half of the validators: the median, if it moves as they are asked.
     /// Its height is proven to have been reached.
     pub async fn agreed_balance(&self, address: &Address) -> Result<Account, Error> {
+        self.lease().await?;
         let current = &Mutex::new(Vec::new());
         let question = |validator| async move {
             if !current.lock().contains(&validator) {
@@ -47,13 +48,14 @@ impl Client {
         };
         let (balance, frozen) =
             self.roster.median(&self.timing, question).await.map_err(Error::Unanswered)?;
+        self.lease().await?;
         Ok(Account { address: *address, balance, height: self.floor.get(), frozen })
     }
 
     /// Like [`Self::height`], but as up to date as [`Self::balance`]. It fails where that would give a cut-off node's old height.
     pub async fn current_height(&self) -> Result<Height, Error> {
         let question = |validator| self.pass_barrier(validator);
-        self.roster.ask(&self.timing, question).await.map_err(Error::Unanswered)?;
+        self.ask(question).await.map_err(Error::Unanswered)?;
         self.height().await
     }
 
@@ -66,7 +68,7 @@ impl Client {
     /// Like [`Self::balance`] without the barrier, so it is quicker, and works while the chain stands still. The answer is as of
     /// `min_height` or later, and of no height below one that this client has proven. Beyond that it may be of any age.
     pub async fn balance_since(&self, address: &Address, min_height: Height) -> Result<Account, Error> {
-        let answer = self.roster.ask(&self.timing, |validator| async {
+        let answer = self.ask(|validator| async {
             self.serving(validator).await?;
             self.balance_from(validator, address, min_height).await
         });
@@ -81,8 +83,7 @@ impl Client {
             }
             status => status.money.ok_or(Fault::Outdated),
         };
-        let answer =
-            self.roster.ask(&self.timing, |validator| self.timing.persist(move || question(validator)));
+        let answer = self.ask(|validator| self.timing.persist(move || question(validator)));
         answer.await.map_err(Error::Unanswered)
     }
 

@@ -83,9 +83,8 @@ impl Client {
             let _ = timeout(self.timing.request, said).await;
             self.audit_open(&progress).await;
         };
-        self.begin_survey();
-        let began = Instant::now();
-        let offer = |validator, least| self.offer(validator, least, &progress, began);
+        self.renew_lease();
+        let offer = |validator, least| self.offer(validator, least, &progress);
         tokio::select! {
             biased;
             _ = self.offer_until_refused(&timing, offer, &heard, |heard| progress.lock().is_refused(heard)) => {}
@@ -113,7 +112,6 @@ impl Client {
         validator: &Endpoint,
         least: Option<Height>,
         progress: &Mutex<Progress>,
-        began: Instant,
     ) -> Result<(), Fault> {
         let (ids, sent): (Vec<TransferId>, Vec<Transfer>) = progress.lock().open.iter().unzip();
         if sent.is_empty() {
@@ -125,15 +123,12 @@ impl Client {
         let place = self.roster.place_of(validator);
         progress.lock().answering.extend(place);
         let mut heartbeats = Heartbeats::new(validator, self.timing.patience);
-        let (mut receipts, mut codes) = (Receipts::new(self.verifier.clone()), HashMap::new());
-        let (mut paths, mut is_surveyed) = (ShortPaths::default(), false);
+        let (mut receipts, mut codes) = (Receipts::new(self.unleased.clone()), HashMap::new());
+        let mut paths = ShortPaths::default();
         while let Some(mut event) = events.next().await? {
             paths.restore(&mut event);
             match event {
                 StreamEvent::Block { mut proof } => {
-                    if !std::mem::replace(&mut is_surveyed, true) {
-                        self.refresh_epochs_in_time(began).await;
-                    }
                     self.complete(validator, std::sync::Arc::make_mut(&mut proof)).await?;
                     receipts.add_block(proof.clone())?;
                     self.on_final(proof.header.height);

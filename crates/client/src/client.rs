@@ -9,9 +9,9 @@ use tidewater_chain::{
 };
 
 use crate::duplicates::Prepared;
-use crate::epoch_survey::Survey;
-use crate::failover::{Heard, Roster, optional, until};
+use crate::failover::{Faults, Heard, Roster, optional, until};
 use crate::heights::{Floor, HeightQuestion};
+use crate::lease::{Lease, Leases};
 use crate::stretches::has_gap;
 use crate::usual_wait::UsualWait;
 use crate::{Blocks, CachingVerifier, Endpoint, Epochs, Error, Fault, ProvenBlock, Stretches, check_proof};
@@ -41,6 +41,16 @@ impl Timing {
         self.patience * 3
     }
 
+    /// How long a node that has told of a change is given to prove it, or the next.
+    pub(crate) fn proof_wait(&self) -> Duration {
+        self.patience * 8
+    }
+
+    /// The slot that these waits suit.
+    pub(crate) fn slot(&self) -> Duration {
+        self.patience / 3
+    }
+
     /// Nine slots by default. A till that waited longer for silent validators could not have its no within ten seconds.
     pub(crate) fn till_wait(&self) -> Duration {
         self.request / 8 * 3
@@ -51,10 +61,10 @@ impl Timing {
 /// client turns to the next. Clones share connections, checked signatures and the highest height proven.
 #[derive(Debug, Clone)]
 pub struct Client {
-    pub(crate) verifier: Arc<CachingVerifier>,
+    /// For learning of heights and epochs. An answer is checked by a [`Lease`].
+    pub(crate) unleased: Arc<CachingVerifier>,
     pub(crate) epochs: Arc<Epochs>,
-    /// The last time that all validators were asked for their epochs.
-    pub(crate) survey: Arc<parking_lot::Mutex<Survey>>,
+    pub(crate) leases: Arc<Leases>,
     pub(crate) roster: Arc<Roster>,
     /// The highest block that is proven final.
     pub(crate) floor: Arc<Floor>,
@@ -76,11 +86,11 @@ impl Client {
         let chain = epochs.chain().clone();
         let timing = Timing::of(&chain);
         Self {
-            verifier: Arc::new(CachingVerifier::following(epochs.clone())),
+            leases: Leases::new(&validators).into(),
+            unleased: Arc::new(CachingVerifier::following(epochs.clone())),
             epochs,
             roster: Arc::new(Roster::new(chain.clone(), validators)),
             floor: Floor::new(chain).into(),
-            survey: Arc::default(),
             height_question: Arc::default(),
             prepared: Arc::default(),
             usual_wait: Arc::default(),
@@ -108,28 +118,35 @@ impl Client {
 
     /// The chain.
     pub fn chain(&self) -> &Chain {
-        self.verifier.chain()
+        self.unleased.chain()
     }
 
     /// What it checks proofs with. That also passes a retired committee's blocks that it has lately tied to a later one.
+    ///
+    /// It is only as current as the last lease, so use it just after [`Self::complete`] or [`Self::lease`].
     pub fn verifier(&self) -> &Arc<CachingVerifier> {
-        &self.verifier
+        &self.unleased
     }
 
-    /// Comes after all were asked at once, for a slow one may have shown a rival of what a quick one had proven.
-    pub(crate) fn check_no_rival(&self) -> Result<(), Error> {
-        self.epochs.rival().map_or(Ok(()), |rival| Err(self.fail_all(&Fault::Rival(rival.change.epoch))))
+    /// Takes a lease, and then puts `question` to one validator after another.
+    pub(crate) async fn ask<'a, T, F: Future<Output = Result<T, Fault>>>(
+        &'a self,
+        question: impl FnMut(&'a Endpoint) -> F,
+    ) -> Result<T, Faults> {
+        self.await_lease().await?;
+        self.roster.ask(&self.timing, question).await
     }
 
     /// For a `fault` of all the answers together.
     pub(crate) fn fail_all(&self, fault: &Fault) -> Error {
-        Error::Unanswered(self.roster.in_turn().map(|(_, it)| (it.to_string(), fault.clone())).collect())
+        Error::Unanswered(self.roster.blame_all(fault))
     }
 
     /// The block at `height` is proven final.
     pub(crate) fn on_final(&self, height: Height) {
         self.floor.raise(height);
         self.epochs.on_final(height);
+        self.remember_epochs();
     }
 
     /// The receipt of a transfer, however old. `None` if no validator has one. That proves nothing, but is as current as
@@ -148,9 +165,9 @@ impl Client {
                 let wanted = self.barrier(validator).await?.max(self.floor.get());
                 answer = self.timing.persist_slowly(|| look_up(validator.clone().since(wanted))).await;
             }
-            self.check_receipt(validator, id, answer?, self.refresh_epochs_at(validator)).await
+            self.check_receipt(validator, id, answer?).await
         };
-        optional(self.roster.ask(&self.timing, question).await)
+        optional(self.ask(question).await)
     }
 
     /// A slot's irrevocable outcome and its proof, or `None` while it is undecided.
@@ -162,11 +179,10 @@ impl Client {
                 SlotStatus::Undecided { .. } => Err(Fault::Absent),
             }
         };
-        let answer = self.roster.ask(&self.timing, |validator| async {
+        let answer = self.ask(|validator| async {
             let mut proof = self.timing.persist_slowly(|| validator.find(self.floor.get(), look_up)).await?;
-            self.refresh_epochs().await;
-            self.complete(validator, &mut proof).await?;
-            let outcome = proof.verify_slot(slot, &*self.verifier)?;
+            let lease = self.complete(validator, &mut proof).await?;
+            let outcome = proof.verify_slot(slot, lease.verifier())?;
             self.on_final(proof.header.height);
             Ok((outcome, proof))
         });
@@ -175,12 +191,12 @@ impl Client {
 
     /// The header and proof of the final block at `height`, or `None` if no validator has it yet.
     pub async fn proof(&self, height: Height) -> Result<Option<FinalityProof>, Error> {
-        optional(self.roster.ask(&self.timing, |validator| self.proof_from(validator, height)).await)
+        optional(self.ask(|validator| self.proof_from(validator, height)).await)
     }
 
     /// The final block at `height` in full, or `None` if no validator has it yet.
     pub async fn block(&self, height: Height) -> Result<Option<ProvenBlock>, Error> {
-        optional(self.roster.ask(&self.timing, |validator| self.block_from(validator, height)).await)
+        optional(self.ask(|validator| self.block_from(validator, height)).await)
     }
 
     /// Every final block from height `from` on, each once and in order. The first block has height 1.
@@ -190,12 +206,12 @@ impl Client {
 
     /// The evidence that one validator has kept, each piece with the validator that it convicts.
     pub async fn evidence(&self) -> Result<Vec<(ValidatorId, Evidence)>, Error> {
-        let check = |evidence: Evidence| Ok((evidence.verify(&*self.verifier)?, evidence));
-        let answer = self.roster.ask(&self.timing, |validator| async {
+        let answer = self.ask(|validator| async {
             let evidence = self.timing.persist_slowly(|| validator.evidence()).await?.evidence;
             let last = evidence.iter().map(Evidence::slot).max();
             self.epochs.cover_slot(validator, last.unwrap_or(0)).await?;
-            evidence.into_iter().map(check).collect()
+            let lease = self.lease_for(validator).await?;
+            evidence.into_iter().map(|it| Ok((it.verify(lease.verifier())?, it))).collect()
         });
         answer.await.map_err(Error::Unanswered)
     }
@@ -205,29 +221,30 @@ impl Client {
         validator: &Endpoint,
         id: &TransferId,
         answer: TransferStatus,
-        survey: impl Future<Output = ()>,
     ) -> Result<Receipt, Fault> {
         let TransferStatus::Final { mut receipt, .. } = answer else { return Err(Fault::Absent) };
         if receipt.transfer.id(&self.chain().id()) != *id {
             return Err(Fault::Wrong("the receipt is for another transfer"));
         }
-        survey.await;
-        self.complete(validator, &mut receipt.block).await?;
-        receipt.verify(&*self.verifier)?;
+        let lease = self.complete(validator, &mut receipt.block).await?;
+        receipt.verify(lease.verifier())?;
         self.on_final(receipt.block.header.height);
         Ok(self.renew_if_short(validator, *receipt).await)
     }
 
     /// Gets all that it takes to check a `proof` from `validator`, one of this client's: its epochs, and if it has a gap, the whole
-    /// proof of that height. The caller must still see that it proves what was asked, with [`Self::verifier`].
+    /// proof of that height. The caller must still see that it proves what was asked, with the lease.
     ///
     /// It fails for a block of a retired committee that `validator` cannot tie to a later one.
-    pub async fn complete(&self, validator: &Endpoint, proof: &mut FinalityProof) -> Result<(), Fault> {
+    pub async fn complete(&self, validator: &Endpoint, proof: &mut FinalityProof) -> Result<Lease, Fault> {
+        // It decides whose blocks need a tie.
+        self.lease_for(validator).await?;
         self.epochs.cover(validator, proof).await?;
         if has_gap(proof) {
             self.fill_gap(validator, proof).await?;
         }
-        self.roster.stretches.tie(validator, &self.verifier, proof).await
+        self.roster.stretches.tie(validator, &self.unleased, proof).await?;
+        self.lease_for(validator).await
     }
 
     /// The others are asked too, again and again, so a liar can keep us reading headers only while no honest one answers.
@@ -237,9 +254,9 @@ impl Client {
         let question = async |validator: &Endpoint| {
             let abridged = Stretches::abridged(validator, height, false).await?.proof;
             self.epochs.cover(validator, &abridged).await?;
-            let whole = self.roster.stretches.fill(validator, &*self.verifier, height, abridged).await?;
-            self.roster.stretches.tie(validator, &self.verifier, &whole).await?;
-            check_proof(&whole, height, &*self.verifier).map(|()| whole)
+            let whole = self.roster.stretches.fill(validator, &*self.unleased, height, abridged).await?;
+            self.roster.stretches.tie(validator, &self.unleased, &whole).await?;
+            check_proof(&whole, height, &*self.unleased).map(|()| whole)
         };
         *proof = tokio::select! {
             biased;
@@ -287,9 +304,8 @@ impl Client {
         mut block: FinalBlock,
         height: Height,
     ) -> Result<ProvenBlock, Fault> {
-        self.refresh_epochs().await;
-        self.complete(validator, &mut block.proof).await?;
-        ProvenBlock::check(block, height, &*self.verifier).inspect(|_| self.on_final(height))
+        let lease = self.complete(validator, &mut block.proof).await?;
+        ProvenBlock::check(block, height, lease.verifier()).inspect(|_| self.on_final(height))
     }
 
     pub(crate) async fn check_header(
@@ -298,9 +314,8 @@ impl Client {
         mut proof: FinalityProof,
         height: Height,
     ) -> Result<FinalityProof, Fault> {
-        self.refresh_epochs().await;
-        self.complete(validator, &mut proof).await?;
-        check_proof(&proof, height, &*self.verifier)?;
+        let lease = self.complete(validator, &mut proof).await?;
+        check_proof(&proof, height, lease.verifier())?;
         self.on_final(height);
         Ok(proof)
     }

@@ -119,6 +119,11 @@ impl Endpoint {
         Self { http: Pool::new(self.location.is_tls()), ..self.clone() }
     }
 
+    /// The same URL over a new connection, which may lead to another node.
+    pub(crate) fn reconnected(&self) -> Self {
+        Self { http: self.http.reconnected(self.location.is_tls()), ..self.clone() }
+    }
+
     /// The same validator as one of a client's `urls`, with its share of the requests that may be open at once.
     pub(crate) fn limited(self, urls: usize) -> Self {
         Self { limits: Some(RequestLimits::among(urls).into()), ..self }

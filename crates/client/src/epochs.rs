@@ -2,8 +2,8 @@
 
 use std::collections::HashMap;
 use std::path::PathBuf;
-use std::sync::Arc;
-use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
+use std::sync::atomic::{AtomicU32, AtomicU64, Ordering::Relaxed};
+use std::sync::{Arc, OnceLock};
 
 use parking_lot::Mutex;
 use tidewater_api::{Code, Status};
@@ -32,6 +32,9 @@ pub struct Epochs {
     chain: Arc<Chain>,
     trusted: Option<Hash>,
     memory: Option<Memory>,
+    /// The latest epoch that the memory has been given.
+    saved: AtomicU32,
+    is_memory_writable: OnceLock<bool>,
     /// The first height of the latest epoch that is known to have begun.
     begun_at: AtomicU64,
     /// Its lock is held while a change is added.
@@ -44,8 +47,18 @@ pub struct Epochs {
 impl Epochs {
     /// Goes on from what `chain` knows.
     pub fn new(chain: Arc<Chain>) -> Self {
-        let (grace, (begun_at, turns)) = (Grace::of(&chain), Default::default());
-        Self { chain, trusted: None, memory: None, begun_at, grace, is_grace_endless: false, turns }
+        let (grace, (begun_at, turns, saved, is_memory_writable)) = (Grace::of(&chain), Default::default());
+        Self {
+            chain,
+            trusted: None,
+            memory: None,
+            saved,
+            is_memory_writable,
+            begun_at,
+            grace,
+            is_grace_endless: false,
+            turns,
+        }
     }
 
     /// Takes only changes that lead to the epoch with this `hash`, which must have begun. Keys that were retired by then can
@@ -65,9 +78,11 @@ impl Epochs {
     /// Keeps the epochs that have begun in `file`, and takes those that are there. Guard it like the genesis.
     ///
     /// It fails if an earlier reader has kept a rival there, unless [`Self::trusting`] has been given a hash that decides between them.
+    /// If no file can be made there or in the temporary folder, a client believes nobody after a change that this hash does not cover.
     pub fn remembered_in(self, file: PathBuf) -> Result<Self, MemoryError> {
         let memory = Memory(file);
         self.on_final(memory.recall(&self.chain)?);
+        self.saved.store(self.proven_begun(), Relaxed);
         // A hash that is yet to be reached decides between all changes before it.
         self.trusted_epoch().map(|trusted| memory.check_no_rival_after(&self.chain, trusted)).transpose()?;
         Ok(Self { memory: Some(memory), ..self })
@@ -97,6 +112,40 @@ impl Epochs {
         }
     }
 
+    pub(crate) fn check_no_rival(&self) -> Result<(), Fault> {
+        self.rival().map_or(Ok(()), |rival| Err(Fault::Rival(rival.change.epoch)))
+    }
+
+    /// Fails after a rival, and where an earlier run may have been shown one and left no trace of it.
+    pub(crate) fn check_credible(&self) -> Result<(), Fault> {
+        self.check_no_rival()?;
+        let latest = self.chain.latest_epoch().hash;
+        let is_vouched = latest == self.trusted.unwrap_or(self.chain.id());
+        let can_mark = |it: &Memory| *self.is_memory_writable.get_or_init(|| it.is_writable(&self.chain));
+        let is_credible = is_vouched || self.unreached().is_some() || self.memory().is_none_or(can_mark);
+        is_credible.then_some(()).ok_or(Fault::NoMemory)
+    }
+
+    pub(crate) fn memory(&self) -> Option<&Memory> {
+        self.memory.as_ref()
+    }
+
+    fn proven_begun(&self) -> EpochNumber {
+        self.chain.epoch_at_height(self.begun_at.load(Relaxed)).number
+    }
+
+    pub(crate) fn has_unsaved(&self) -> bool {
+        self.memory.is_some() && self.saved.load(Relaxed) < self.proven_begun()
+    }
+
+    /// Writes the epochs that are proven to have begun. That takes a lease.
+    pub(crate) fn save(&self) {
+        let begun = self.proven_begun();
+        if let Some(memory) = self.memory().filter(|_| self.saved.fetch_max(begun, Relaxed) < begun) {
+            memory.keep(&self.chain, begun);
+        }
+    }
+
     /// The chain that it extends.
     pub fn chain(&self) -> &Arc<Chain> {
         &self.chain
@@ -119,11 +168,6 @@ impl Epochs {
         let trusted = self.trusted_epoch().and_then(|number| self.chain.epoch(number.into()));
         let heights = announcer.into_iter().chain(trusted).map(|epoch| epoch.first_height);
         heights.fold(self.begun_at.load(Relaxed), Height::max)
-    }
-
-    /// Comes before a check that asks nobody. The chain learns what is known to have begun, such as by the trusted hash.
-    pub fn go_offline(&self) {
-        self.chain.on_begun(self.begun().number);
     }
 
     /// The epoch by which it is judged who has retired: the latest, unless that may be taken as yet to begin.
@@ -178,11 +222,7 @@ impl Epochs {
         if let Some(blocks) = self.chain.latest_epoch().first_height.checked_sub(height) {
             self.grace.lock().limit(&self.chain, SLOTS_PER_BLOCK.saturating_mul(blocks));
         }
-        if self.begun_at.fetch_max(epoch.first_height, Relaxed) < epoch.first_height
-            && let Some(memory) = &self.memory
-        {
-            memory.keep(&self.chain, epoch.number);
-        }
+        self.begun_at.fetch_max(epoch.first_height, Relaxed);
     }
 
     /// For a node that starts with this `tip` in its own ledger. A pending retirement gets the grace that was left at that block's
@@ -245,12 +285,8 @@ impl Epochs {
     /// Fetches what the `status` of `node` tells of: a later epoch, another than the one that is known, or the proof that one
     /// has begun.
     pub async fn on_status(&self, node: &Endpoint, status: &Status) -> Result<(), Fault> {
-        let agrees = || {
-            let ours = self.chain.epoch(status.epoch.into()).map(|epoch| epoch.hash);
-            ours.zip(status.epoch_hash).is_none_or(|(ours, theirs)| ours == theirs)
-        };
-        let latest = u64::from(status.epoch) + u64::from(status.boundary_height.is_some());
-        self.learn(node, latest).await?.then_some(()).ok_or(Fault::CATCHING_UP)?;
+        let agrees = || self.agrees_with(status);
+        self.learn(node, latest_in(status)).await?.then_some(()).ok_or(Fault::CATCHING_UP)?;
         self.fetch_unless(node, true, agrees).await?;
         agrees().then_some(()).ok_or(Fault::Wrong("its epoch is none of this chain's"))?;
         let claimed = self.chain.epoch_at_height(status.height).number;
@@ -263,6 +299,19 @@ impl Epochs {
             // All else that it has said is as good without.
             _ => Ok(()),
         }
+    }
+
+    /// Whether [`Self::on_status`] would have anything to fetch.
+    pub(crate) fn is_news(&self, status: &Status) -> bool {
+        self.chain.epoch(latest_in(status)).is_none()
+            || self.trusted_epoch().is_none()
+            || !self.agrees_with(status)
+            || self.chain.epoch_at_height(status.height).number > self.begun().number
+    }
+
+    fn agrees_with(&self, status: &Status) -> bool {
+        let ours = self.chain.epoch(status.epoch.into()).map(|epoch| epoch.hash);
+        ours.zip(status.epoch_hash).is_none_or(|(ours, theirs)| ours == theirs)
     }
 
     async fn prove_height(&self, node: &Endpoint, height: Height) -> Result<(), Fault> {
@@ -297,7 +346,7 @@ impl Epochs {
                 }
             }
         }
-        self.rival().map_or(Ok(()), |rival| Err(Fault::Rival(rival.change.epoch)))
+        self.check_no_rival()
     }
 
     async fn download(&self, node: &Endpoint, from_first: bool) -> Result<(), Fault> {
@@ -364,4 +413,9 @@ impl Epochs {
             Err(error) => Err(Fault::of_change(error)),
         }
     }
+}
+
+/// The latest epoch that a node says it knows, which may be yet to begin.
+fn latest_in(status: &Status) -> u64 {
+    u64::from(status.epoch) + u64::from(status.boundary_height.is_some())
 }

@@ -65,6 +65,12 @@ pub enum Fault {
     /// Some node has proven a change to this epoch that contradicts the known one. Nothing is believed from then on.
     #[error("cannot be believed, for {}", EpochError::Rival(*.0))]
     Rival(EpochNumber),
+    /// The chain has had a change that no trusted hash covers, and this reader could not remember a rival of it.
+    #[error(
+        "cannot be believed, for the committee has changed, and no file can be written here to remember two rival changes; \
+         make the state folder or the temporary folder writable, or give the latest epoch's trusted hash"
+    )]
+    NoMemory,
     /// Its answer is signed by a committee that has retired, or is overdue to, and it has no later block to tie that to.
     #[error(
         "has only the signatures of a committee that has retired, or is overdue to, and nothing that ties them to a later one; \

@@ -96,6 +96,18 @@ impl Roster {
         }
     }
 
+    /// Those that a survey has given up are not asked first, while there is another.
+    pub(crate) fn pass_over(&self, unheard: &[usize]) {
+        if let Some((place, _)) = self.in_turn().find(|it| !unheard.contains(&it.0)) {
+            self.preferred.store(place, Ordering::Relaxed);
+        }
+    }
+
+    /// For a `fault` of all the answers together.
+    pub(crate) fn blame_all(&self, fault: &Fault) -> Faults {
+        self.endpoints.iter().map(|it| (it.to_string(), fault.clone())).collect()
+    }
+
     pub(crate) fn len(&self) -> usize {
         self.endpoints.len()
     }

@@ -10,6 +10,7 @@ use futures_util::future::{BoxFuture, WeakShared};
 use parking_lot::Mutex;
 use tidewater_api::{Code, Status};
 use tidewater_chain::{Chain, EpochNumber, Header, Height, ProofError};
+use tokio::time::timeout;
 
 use crate::{Client, Endpoint, Error, Fault, Stretches, Timing};
 
@@ -59,8 +60,6 @@ pub(crate) struct HeightQuestion {
 impl Client {
     /// The height to sign by. Calls within one slot share a question that is still running.
     pub(crate) fn shared_height(&self) -> impl Future<Output = Result<Height, Error>> + use<> {
-        // The receipt will wait for it, and signing need not.
-        self.begin_survey();
         let (mut last, manner) = (self.height_question.lock(), (self.timing, self.at_till));
         let fitting =
             last.as_ref().filter(|it| it.manner == manner && it.began.elapsed() < self.chain().slot_time());
@@ -78,21 +77,43 @@ impl Client {
     /// It asks every validator, and takes the best of a majority that show their heights to be current. While the chain moves
     /// and this machine's clock is right, the slow are given [`Timing::patience`]. Otherwise they are given up to [`Timing::request`].
     pub async fn height(&self) -> Result<Height, Error> {
-        self.refresh_epochs().await;
+        self.lease().await?;
         self.likely_height(false).await.map(|_| self.floor.get())
-    }
-
-    /// Like [`Self::height`], but without the blocks that have come while slow nodes were heard on their epochs. So a watch that
-    /// begins after it misses nothing that was paid meanwhile.
-    pub async fn height_when_asked(&self) -> Result<Height, Error> {
-        self.shared_height().await?;
-        let asked_at = self.floor.get();
-        Ok(self.height().await?.min(asked_at.max(self.epochs.least_height())))
     }
 
     /// Raises the floor as [`Self::height`] says, and adds the blocks that have likely come while slow validators were awaited.
     /// One who `needs_current` also gets the pending changes, and an error if no validator is current.
     pub(crate) async fn likely_height(&self, needs_current: bool) -> Result<Height, Error> {
+        let first = self.tips(needs_current).map(|tips| (tips, Instant::now()));
+        let ((first, ended), lease) = tokio::join!(first, self.lease());
+        lease?;
+        let (floor, is_late) = (self.floor.get(), ended.elapsed() > self.timing.slot());
+        let again = self.tips(needs_current);
+        let mut tips = match first {
+            // The lease has shown them to be of retired keys.
+            Ok(tips) if floor < self.epochs.least_height() || tips.iter().any(|it| it.height > floor) => {
+                again.await
+            }
+            // In a stall there are no better ones.
+            _ if is_late => timeout(self.timing.patience, again).await.unwrap_or(first),
+            _ => first,
+        }?;
+        self.lease().await?;
+        let forged = tips.extract_if(.., |tip| tip.height > self.floor.get()).count();
+        if forged > 0 && tips.is_empty() {
+            return Err(self.fail_all(&ProofError::WrongEpoch.into()));
+        }
+        let age = |tip: &Tip| match tip.dated_age {
+            // Without a majority this may be a liar's, and as old as it could be.
+            Some(age) if !self.roster.is_majority(tips.len()) => age + tip.came.elapsed(),
+            // Every transfer's life allows for one silent validator already.
+            _ => tip.came.elapsed().saturating_sub(self.timing.patience),
+        };
+        Ok(tips.iter().map(|tip| tip.height + self.blocks_in(age(tip))).fold(self.floor.get(), Height::max))
+    }
+
+    /// The current heights of enough validators. They count only once a lease holds.
+    async fn tips(&self, needs_current: bool) -> Result<Vec<Tip>, Error> {
         let health = Mutex::new(Vec::new());
         let question = |validator| self.tip_from(validator, &health, needs_current);
         let wait = |tips: &[&Tip]| match tips {
@@ -101,26 +122,15 @@ impl Client {
             _ if tips.iter().any(|it| it.is_leaders_now) => Some(self.timing.patience * 3),
             _ => (self.at_till && !tips.is_empty()).then_some(self.timing.till_wait()),
         };
-        let mut tips = match self.roster.survey(&self.timing, question, wait).await {
+        let tips = match self.roster.survey(&self.timing, question, wait).await {
             Err(faults) if needs_current || health.lock().is_empty() => {
                 return Err(Error::Unanswered(faults));
             }
             // In a stall none may be current. At worst, an old height makes a transfer that is proven to have expired.
             tips => tips.unwrap_or_default(),
         };
-        self.check_no_rival()?;
-        let forged = tips.extract_if(.., |tip| tip.height > self.floor.get()).count();
-        if forged > 0 && tips.is_empty() {
-            return Err(self.fail_all(&ProofError::WrongEpoch.into()));
-        }
         self.roster.prefer_healthy(&health.lock());
-        let age = |tip: &Tip| match tip.dated_age {
-            // Without a majority this may be a liar's, and as old as it could be.
-            Some(age) if !self.roster.is_majority(tips.len()) => age + tip.came.elapsed(),
-            // Every transfer's life allows for one silent validator already.
-            _ => tip.came.elapsed().saturating_sub(self.timing.patience),
-        };
-        Ok(tips.iter().map(|tip| tip.height + self.blocks_in(age(tip))).fold(self.floor.get(), Height::max))
+        Ok(tips)
     }
 
     /// Once `validator` has proven any height, `health` is told whether it says that it is healthy.
@@ -198,13 +208,17 @@ impl Client {
 
     /// The status of a validator that claims to be on this chain, once the epochs that it tells of are known.
     pub(crate) async fn status_from(&self, validator: &Endpoint) -> Result<Status, Fault> {
+        let status = self.check_chain(validator.status().await)?;
+        self.epochs.on_status(validator, &status).await.map(|()| status)
+    }
+
+    pub(crate) fn check_chain(&self, answer: Result<Status, Fault>) -> Result<Status, Fault> {
         let no_api = || Fault::malformed("there is no /v1/status under this URL's path");
-        let status =
-            validator.status().await.map_err(|fault| if fault.is_absence() { no_api() } else { fault })?;
+        let status = answer.map_err(|fault| if fault.is_absence() { no_api() } else { fault })?;
         if status.chain_id != self.chain().id() {
             return Err(Fault::OtherChain(status.chain_id));
         }
-        self.epochs.on_status(validator, &status).await.map(|()| status)
+        Ok(status)
     }
 
     /// The proven height of `validator`, however old.
@@ -223,7 +237,7 @@ impl Client {
         let question = |node: Endpoint| async move { Stretches::abridged(&node, height, false).await };
         let block = self.timing.persist(|| validator.find(height, question)).await?;
         self.epochs.cover(validator, &block.proof).await?;
-        let header = Stretches::reached(&block.proof, height, &*self.verifier)?;
+        let header = Stretches::reached(&block.proof, height, &*self.unleased)?;
         self.on_final(header.height);
         Ok(header)
     }

@@ -34,7 +34,8 @@
 //! A client and its clones remember the highest height that they have proven, by a receipt or otherwise. They give no height,
 //! [`Client::balance`], end of a statement or `None` from a node that is below it.
 //!
-//! When the committee changes, a client fetches the proofs of that by itself. [`Client::with_epochs`] also keeps them in a file, or
+//! It believes and signs nothing without a [`Lease`], for which all its nodes are asked about changes of committee.
+//! When there is one, it fetches the proofs of that by itself. [`Client::with_epochs`] also keeps them in a file, or
 //! starts from a trusted hash. It believes a retired committee's block only once hashes tie that to a later one, and
 //! [`Client::renew`] makes an old receipt pass offline again.
 //!
@@ -53,7 +54,6 @@ mod client;
 mod dead_ends;
 mod duplicates;
 mod endpoint;
-mod epoch_survey;
 mod epochs;
 mod epochs_page;
 mod error;
@@ -62,6 +62,7 @@ mod failover;
 mod grace;
 mod guardian;
 mod heights;
+mod lease;
 mod limits;
 mod location;
 mod memory;
@@ -77,11 +78,13 @@ mod requests;
 mod resolver;
 mod retries;
 mod signer;
+mod silence;
 mod snapshots;
 mod statements;
 mod stream;
 mod stretches;
 mod submit;
+mod survey;
 mod ties;
 mod transport;
 mod usual_wait;
@@ -98,6 +101,7 @@ pub use dead_ends::Heartbeats;
 pub use endpoint::Endpoint;
 pub use epochs::Epochs;
 pub use error::{Error, Fault};
+pub use lease::Lease;
 pub use location::BadUrl;
 pub use memory::MemoryError;
 pub use moment::Moment;

@@ -55,6 +55,16 @@ impl Memory {
         std::env::temp_dir().join(format!("tidewater-{}.rival", &name.to_string()[..32]))
     }
 
+    /// Whether a rival could be marked.
+    pub(crate) fn is_writable(&self, chain: &Chain) -> bool {
+        let _ = self.0.parent().map(fs::create_dir_all);
+        [self.0.clone(), self.spare_mark(chain)].iter().any(|path| {
+            let probe =
+                path.with_added_extension(format!("{:x}", u64::from_le_bytes(crate::duplicates::fresh())));
+            File::create_new(&probe).and_then(|_| fs::remove_file(&probe)).is_ok()
+        })
+    }
+
     /// Otherwise the next process would again believe whichever of the two was seen first.
     pub(crate) fn check_no_rival_after(
         &self,
@@ -117,7 +127,7 @@ fn proofs(chain: &Chain, last: EpochNumber) -> impl Iterator<Item = &EpochChange
 }
 
 /// Puts `bytes` at `path` in one step, unless what is there `stays`. Says whether it did.
-fn replace(path: &Path, bytes: &[u8], stays: impl Fn(&[u8]) -> bool) -> io::Result<bool> {
+pub(crate) fn replace(path: &Path, bytes: &[u8], stays: impl Fn(&[u8]) -> bool) -> io::Result<bool> {
     path.parent().map(fs::create_dir_all).transpose()?;
     let _lock = Locked::try_new(File::create(path.with_added_extension("lock"))?)?;
     if fs::read(path).is_ok_and(|present| stays(&present)) {

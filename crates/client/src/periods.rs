@@ -19,8 +19,7 @@ impl Client {
         from: Position,
         through: Height,
     ) -> Result<(Vec<Receipt>, Position), Error> {
-        let page =
-            self.roster.ask(&self.timing, |follower| self.page_reaching(follower, address, from, through));
+        let page = self.ask(|follower| self.page_reaching(follower, address, from, through));
         let mut page = page.await.map_err(Error::Unanswered)?;
         page.transfers.retain(|it| it.block.header.height <= through);
         Ok((page.transfers, page.next))
@@ -31,7 +30,7 @@ impl Client {
     /// Later blocks may be dated earlier, for time can leap back. Each date is proven, but where it leapt is the follower's word.
     pub async fn first_dated(&self, since: UnixMs, from: Height, through: Height) -> Result<Height, Error> {
         let search = |follower| self.first_dated_at(follower, since, from.max(1), through);
-        self.roster.ask(&self.timing, search).await.map_err(Error::Unanswered)
+        self.ask(search).await.map_err(Error::Unanswered)
     }
 
     async fn first_dated_at(

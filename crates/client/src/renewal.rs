@@ -30,16 +30,23 @@ impl Client {
     pub async fn renew(&self, receipt: &Receipt) -> Result<Receipt, RenewError> {
         let block = self.renew_proofs(std::slice::from_ref(&receipt.block)).await?.remove(0);
         let renewed = Receipt { block, ..receipt.clone() };
-        renewed.verify(&*self.verifier).map_err(RenewError::Forged).map(|()| renewed)
+        match renewed.verify(self.lease().await?.verifier()) {
+            Ok(()) => Ok(renewed),
+            // News of a change has come meanwhile.
+            Err(error @ (ProofError::Untied | ProofError::Rival(_))) => {
+                Err(self.fail_all(&error.into()).into())
+            }
+            Err(error) => Err(RenewError::Forged(error)),
+        }
     }
 
     /// Like [`Self::renew`], for the proofs of blocks, slots or many receipts.
     pub async fn renew_proofs(&self, proofs: &[FinalityProof]) -> Result<Vec<FinalityProof>, RenewError> {
-        self.update_epochs().await?;
+        let lease = self.fresh_lease().await?;
         let (mut renewed, mut places) = (Vec::<FinalityProof>::new(), HashMap::new());
         for proof in proofs {
             let block = proof.header.id(&self.chain().id());
-            renewed.push(match (proof.verify(&AsOf::latest(&*self.verifier)), places.get(&block)) {
+            renewed.push(match (proof.verify(&AsOf::latest(lease.verifier())), places.get(&block)) {
                 (Ok(_), _) => proof.clone(),
                 (Err(ProofError::Untied), Some(&place)) => FinalityProof::clone(&renewed[place]),
                 (Err(ProofError::Untied), None) => {
@@ -56,7 +63,7 @@ impl Client {
     }
 
     async fn tied_proof(&self, header: &Header) -> Result<FinalityProof, RenewError> {
-        let (height, verifier) = (header.height, &*self.verifier);
+        let (height, verifier) = (header.height, &*self.unleased);
         let question = |node| self.roster.stretches.tied_proof(node, verifier, height, Height::MAX);
         let heir = heir(&AsOf::latest(verifier), height).first_height;
         match self.roster.ask(&self.timing, question).await {
@@ -73,7 +80,7 @@ impl Client {
 
     /// Spares the caller a renewal of a checked `receipt`, if `node` can make a short one. It is as true without.
     pub(crate) async fn renew_if_short(&self, node: &Endpoint, receipt: Receipt) -> Receipt {
-        let (verifier, height) = (&*self.verifier, receipt.block.header.height);
+        let (verifier, height) = (&*self.unleased, receipt.block.header.height);
         let is_path = matches!(receipt.block.finality, Finality::History(_));
         if is_path || verifier.check_not_retired(receipt.block.certified().slot).is_ok() {
             return receipt;

@@ -67,6 +67,7 @@ impl Client {
     pub async fn prepare_request(&self, sender: Address, request: &PaymentRequest) -> Result<Payment, Error> {
         let payment = request.payment(&self.chain().id(), sender)?;
         payment.receiver.check_receiver()?;
+        self.lease().await?;
         let is_payable = || {
             request.expires <= self.chain().last_expiry(self.floor.get() + 1)
                 && (request.nonce.is_none() || self.allows_nonces())

@@ -65,8 +65,8 @@ impl Client {
     ) -> Result<T, Error> {
         let began = Instant::now();
         let barriers = self.roster.median(&self.timing, |validator| self.pass_barrier(validator));
-        let (passed, ()) = tokio::join!(barriers, self.refresh_epochs());
-        self.check_no_rival().and(passed.map_err(Error::Unanswered))?;
+        let (passed, lease) = tokio::join!(barriers, self.lease());
+        lease.and(passed.map_err(Error::Unanswered))?;
         let current = self.floor.get();
         // The floor falls if retired keys turn out to have raised it.
         let wanted = || current.min(self.floor.get()).max(self.epochs.least_height());
@@ -75,7 +75,9 @@ impl Client {
                 Ok(answer) if answer.header().height >= wanted() => return Ok(answer),
                 Ok(old) => self.fail_all(&Fault::Behind { height: old.header().height, wanted: wanted() }),
                 // A validator that has just started has no snapshot, but will have the next.
-                Err(error) => self.check_no_rival().map(|()| error)?,
+                Err(error) => {
+                    self.epochs.check_credible().map(|()| error).map_err(|it| self.fail_all(&it))?
+                }
             };
             if began.elapsed() >= self.timing.submit {
                 return Err(error);
@@ -90,23 +92,20 @@ impl Client {
         grace: Option<Duration>,
         question: &impl Fn(&'a Endpoint) -> F,
     ) -> Result<T, Error> {
-        // A caller who gives a grace has bounded the wait.
-        if grace.is_none() {
-            self.refresh_epochs().await;
-        }
+        self.lease().await?;
         let wait = |answers: &[&T]| {
             let recent = answers.iter().filter(|it| it.header().height >= since).count();
             self.wait_for_more(answers.len(), recent, grace)
         };
         let mut answers =
             self.roster.survey(&self.timing, question, wait).await.map_err(Error::Unanswered)?;
-        self.check_no_rival()?;
+        let lease = self.lease().await?;
         // A slow validator may have shown that a quick one's signers had retired.
         answers.sort_by_key(|it| it.header().height);
         let mut fault = Fault::Absent;
         while let Some(latest) = answers.pop() {
             let header = latest.header();
-            match self.chain().check_place(header).and(self.verifier.check_not_overturned(header.slot)) {
+            match self.chain().check_place(header).and(lease.verifier().check_not_overturned(header.slot)) {
                 Ok(()) => return Ok(latest),
                 Err(error) => fault = error.into(),
             }
@@ -117,7 +116,7 @@ impl Client {
     async fn certificate_from(&self, validator: &Endpoint) -> Result<SnapshotCertificate, Fault> {
         let certificate = self.timing.persist_slowly(|| validator.snapshot()).await?;
         self.epochs.cover_slot(validator, certificate.header().slot).await?;
-        certificate.verify(&*self.verifier)?;
+        certificate.verify(&*self.unleased)?;
         self.on_final(certificate.height());
         Ok(certificate)
     }
@@ -140,7 +139,7 @@ impl Client {
     ) -> Result<(u64, BalanceProof), Fault> {
         let proof = self.timing.persist_slowly(|| validator.balance_proof(address)).await?;
         self.epochs.cover_slot(validator, proof.snapshot.manifest.header.slot).await?;
-        Ok((proof.verify(address, &*self.verifier)?, proof))
+        Ok((proof.verify(address, &*self.unleased)?, proof))
             .inspect(|it| self.on_final(it.1.snapshot.height()))
     }
 }

@@ -112,7 +112,7 @@ impl Client {
             _ if !is_signed => Err(Error::Invalid(Code::BadSignature.into())),
             _ => Ok(payment.receiver.check_receiver()?),
         };
-        transfers.iter().zip(self.verifier.check_transfers(transfers)).map(check).collect()
+        transfers.iter().zip(self.unleased.check_transfers(transfers)).map(check).collect()
     }
 
     /// Submits `transfer` and waits for its receipt, turning to other validators as needed. It is safe to call this
@@ -132,7 +132,7 @@ impl Client {
         on_decline: impl Fn(Code),
     ) -> Result<Receipt, Error> {
         self.check(transfer)?;
-        self.begin_survey();
+        self.renew_lease();
         let (id, expires) = (transfer.id(&self.chain().id()), transfer.payment.last_height());
         let (heard, taken) = (Heard::default(), AtomicBool::new(false));
         let timing = Timing { patience: self.usual_wait.patience(self.timing.patience), ..self.timing };
@@ -144,14 +144,14 @@ impl Client {
             {
                 on_decline(code);
             }
-            let survey = async {
-                let came = began.elapsed();
-                if came < timing.patience && self.begin_survey().is_some() {
-                    held_back.get_or_init(|| self.roster.place_of(validator).zip(Some(came)));
-                }
-                self.refresh_epochs_in_time(began).await
-            };
-            let receipt = self.check_receipt(validator, &id, answer?, survey).await;
+            let came = began.elapsed();
+            if matches!(answer, Ok(TransferStatus::Final { .. }))
+                && came < timing.patience
+                && self.renew_lease().is_some()
+            {
+                held_back.get_or_init(|| self.roster.place_of(validator).zip(Some(came)));
+            }
+            let receipt = self.check_receipt(validator, &id, answer?).await;
             taken.fetch_or(receipt == Err(Fault::Absent), Relaxed);
             receipt
         };

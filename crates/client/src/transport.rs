@@ -114,7 +114,15 @@ impl Losses {
 impl Pool {
     /// For `https` URLs if `tls`, and otherwise for `http` ones.
     pub(crate) fn new(tls: bool) -> Self {
-        let resolver = Resolver::default();
+        Self::with(tls, Resolver::default(), Arc::default())
+    }
+
+    /// One with no connection yet, which knows what this one does of addresses and losses.
+    pub(crate) fn reconnected(&self, tls: bool) -> Self {
+        Self::with(tls, self.resolver.clone(), self.losses.clone())
+    }
+
+    fn with(tls: bool, resolver: Resolver, losses: Arc<Mutex<Losses>>) -> Self {
         let mut tcp = HttpConnector::new_with_resolver(resolver.clone());
         tcp.set_nodelay(true);
         tcp.set_connect_timeout(Some(CONNECT_TIMEOUT));
@@ -124,7 +132,7 @@ impl Pool {
             .pool_timer(TokioTimer::new())
             .pool_idle_timeout(IDLE_CONNECTION)
             .build((tcp, trust).into());
-        Self { http, resolver, losses: Arc::default() }
+        Self { http, resolver, losses }
     }
 
     /// A connection that brings a server's error is abandoned.

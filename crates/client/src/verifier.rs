@@ -82,15 +82,11 @@ impl Verifier for CachingVerifier {
     }
 
     fn present(&self) -> &Epoch {
-        self.epochs.as_ref().map_or_else(|| self.chain.begun(), |epochs| epochs.present())
+        self.epochs.as_ref().map_or_else(|| self.chain.present(), |epochs| epochs.present())
     }
 
     fn has_tied(&self, block: &BlockId) -> bool {
         self.tied.contains(block)
-    }
-
-    fn is_too_soon(&self, certified: &Header) -> bool {
-        self.epochs.is_none() && self.chain.is_boundary_to_come(certified)
     }
 
     fn check_votes(&self, vote: &Vote, votes: &Aggregate) -> bool {

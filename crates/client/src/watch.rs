@@ -77,9 +77,8 @@ impl Client {
         let began = Instant::now();
         let mut page = within(self.timing.request, lines.next()).await?.ok_or(Fault::Absent)?;
         let waited = waited + began.elapsed();
-        self.refresh_epochs().await;
-        self.complete(follower, &mut page.block).await?;
-        check_watch_page(&page, list, from, &*self.verifier)?;
+        let lease = self.complete(follower, &mut page.block).await?;
+        check_watch_page(&page, list, from, lease.verifier())?;
         self.on_final(page.block.header.height);
         let (blocks, waited) =
             if page.more { (blocks + page.next.height - from.height, waited) } else { (0, Duration::ZERO) };

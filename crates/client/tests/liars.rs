@@ -13,6 +13,8 @@ mod epochs;
 mod fake;
 #[path = "liars/freshness.rs"]
 mod freshness;
+#[path = "liars/leases.rs"]
+mod leases;
 #[path = "liars/slots.rs"]
 mod slots;
 
@@ -276,6 +278,7 @@ async fn the_old_height_of_an_unhealthy_majority_loses_to_a_slow_honest_one() {
     let validators = [far, cut_off, cut_off];
     let (plain, till) = (client(&validators).await, client(&validators).await.at_till());
     let long = Duration::from_secs(60);
+    till.lease().await.unwrap();
     let till = till.with_timing(Timing { patience: long, request: long, submit: long });
     assert_eq!(tokio::join!(plain.height(), till.height()), (Ok(HEIGHT), Ok(HEIGHT)));
 }

@@ -7,7 +7,7 @@ use std::thread::JoinHandle;
 
 use anyhow::{Context, Result, ensure};
 use tidewater_chain::{Chain, Hash, Height};
-use tidewater_client::{Client, Endpoint, Epochs};
+use tidewater_client::{Endpoint, Epochs};
 use tidewater_server::{Halt, Listener, Metrics, Progress, RememberingVerifier, Server, Service, Signals};
 use tidewater_store::{Limits, Opened};
 use tokio::sync::{Semaphore, mpsc, oneshot};
@@ -114,8 +114,8 @@ impl Follower {
         if was_empty {
             progress.on_lost_disk();
         }
-        let validators = Client::with_epochs(epochs.clone(), sources.clone());
         let sources = Arc::new(Sources::new(epochs, sources, progress.clone()));
+        let validators = sources.client().clone();
         let (errands, work) = sources::errands(&sources, inbox.clone());
         let (nudge, nudges) = std::sync::mpsc::sync_channel(1);
         let (recalls, questions) = mpsc::channel(MAX_RECALLS);

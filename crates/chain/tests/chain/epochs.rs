@@ -57,9 +57,10 @@ fn proof_of(epoch: u64) -> EpochChangeProof {
     EpochChangeProof::clone(THREE.chain.epoch(epoch).unwrap().proof.as_ref().unwrap())
 }
 
-/// One who knows the first `epochs` of them.
+/// A node that knows the first `epochs` of them, and has seen none begin.
 fn knowing(epochs: u64) -> Chain {
     let chain = THREE.chain.at_genesis();
+    chain.require_known_protocols().unwrap();
     (1..epochs).for_each(|epoch| assert_eq!(chain.extend(proof_of(epoch)), Ok(true)));
     chain
 }

@@ -90,7 +90,7 @@ impl Replaced {
 }
 
 #[test]
-fn signatures_prove_a_block_until_the_epoch_that_retires_them_has_begun() {
+fn at_a_node_signatures_prove_a_block_until_the_epoch_that_retires_them_has_begun() {
     let chain = Replaced::new();
     let proof = chain.signed(chain.headers[2]);
     assert_eq!(chain.check(&proof), Ok(()));
@@ -149,20 +149,20 @@ fn one_leaked_key_cannot_make_the_honest_votes_for_a_skipped_block_a_proof() {
 }
 
 #[test]
-fn offline_a_small_change_refuses_no_receipt_while_dates_show_its_boundary_to_be_yet_to_come() {
+fn offline_no_date_or_clock_lets_a_committee_pass_that_a_known_change_retires() {
     let now_ms = std::time::UNIX_EPOCH.elapsed().unwrap().as_millis() as u64;
     let dated = |slot, height, age_s: i64| {
         let time = BlockTime { unix_ms: now_ms.strict_sub_signed(age_s * 1000), ..BlockTime::ZERO };
         Header { slot, height, time, slices: 1, ..Header::GENESIS }
     };
     // The leavers, the ages of the announcement and of the block, and how many blocks lie between that and the next epoch.
-    for (leavers, announced_s, age_s, left, passes) in [
-        (1, 3600, 0, 500, true),
-        (1, 0, 3600, 500, true),
-        (1, 3600, 250, 500, false),
-        (1, 3600, -250, 500, false),
-        (1, 3600, 1, 1, false),
-        (3, 0, 0, 500, false),
+    for (leavers, announced_s, age_s, left) in [
+        (1, 3600, 0, 500),
+        (1, 0, 3600, 500),
+        (1, 3600, 250, 500),
+        (1, 3600, -250, 500),
+        (1, 3600, 1, 1),
+        (3, 0, 0, 500),
     ] {
         let test = TestChain::new(&[100; 5]);
         let changes = [vec![UPGRADE], set_stakes(&[(0, 0), (1, 0), (2, 0)][..leavers])].concat();
@@ -180,8 +180,10 @@ fn offline_a_small_change_refuses_no_receipt_while_dates_show_its_boundary_to_be
         };
 
         let (untied, case) = (Some(ProofError::Untied), (leavers, announced_s, age_s, left));
-        let verdict = untied.filter(|_| !passes);
-        assert_eq!([check(&reading(None)), check(&AsOf::now(&*test.chain))], [verdict; 2], "{case:?}");
+        assert_eq!([check(&reading(None)), check(&AsOf::now(&*test.chain))], [untied; 2], "{case:?}");
+        let extended = test.chain.at_genesis();
+        extended.extend(EpochChangeProof::clone(coming.proof.as_ref().unwrap())).unwrap();
+        assert_eq!(check(&extended), untied, "the plainest call believes retired keys: {case:?}");
         assert_eq!([check(&reading(Some(coming.hash))), check(&AsOf::latest(&*test.chain))], [untied; 2]);
         test.chain.on_begun(coming.number);
         assert_eq!([check(&*test.chain), check(&AsOf::now(&*test.chain))], [untied; 2]);

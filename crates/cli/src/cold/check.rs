@@ -42,7 +42,6 @@ impl CheckBlocks {
             "no known epoch has the trusted hash: {} is missing, behind or forged. Name a later one with --epochs",
             folder.epochs_file().display()
         );
-        epochs.go_offline();
         let (first, last) = check(&folder, epochs.chain(), self.heights)?.into_inner();
         let Epoch { number, hash, .. } = epochs.chain().latest_epoch();
         let words = format!(

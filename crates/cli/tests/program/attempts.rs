@@ -6,7 +6,7 @@ use std::process::Command;
 use std::sync::Arc;
 
 use axum::http::StatusCode;
-use axum::routing::post;
+use axum::routing::{get, post};
 use axum::{Json, Router};
 use serde_json::{Value, json};
 use tidewater_api::{Code, Problem};
@@ -30,6 +30,14 @@ fn refusal(code: Code) -> (StatusCode, Value) {
     (StatusCode::UNPROCESSABLE_ENTITY, json!(Problem::from(code)))
 }
 
+async fn status_of_the_vectors_chain() -> Json<Value> {
+    let vectors: Value = serde_json::from_str(include_str!("../../../../docs/vectors.json")).unwrap();
+    Json(json!({
+        "chain_id": vectors["chain_id"], "version": "", "name": "", "phase": "voting", "serving": true, "healthy": true,
+        "height": 0, "slot": 0, "finalized_slot": 0, "since_final_ms": 0, "heard_stake": 1, "total_stake": 1, "silent": [], "pending": 0,
+    }))
+}
+
 /// The `--api` of a validator that gives each transfer this answer, once `meanwhile` is done.
 async fn validator(
     (status, body): (StatusCode, Value),
@@ -41,7 +49,10 @@ async fn validator(
     };
     let listener = tokio::net::TcpListener::bind("127.0.0.1:0").await.unwrap();
     let api = format!("--api {}", listener.local_addr().unwrap());
-    tokio::spawn(async { axum::serve(listener, Router::new().route("/v1/transfers", post(answer))).await });
+    let router = Router::new()
+        .route("/v1/transfers", post(answer))
+        .route("/v1/status", get(status_of_the_vectors_chain));
+    tokio::spawn(async { axum::serve(listener, router).await });
     api
 }
 

@@ -118,17 +118,18 @@ fn the_folder_brings_the_blocks_back_after_all_validators_have_lost_their_shares
 }
 
 #[test]
-fn a_true_folder_passes_while_a_small_change_is_announced_unless_that_is_trusted_to_have_begun() {
+fn a_folder_that_ends_before_the_boundary_of_a_small_change_in_its_epochs_is_not_proven_yet() {
     let mut chain = Chain::prepare_with(&[1], 0, "");
     chain.launch();
     chain.propose("--stake v0=2", [0]);
     let change = chain.folder.json(&chain.enactment());
     eventually("a volume has ended", || chain.height(0) > Some(64));
     chain.folder.ok(&export(&chain, 0, "--heights 1-64"));
-    assert_eq!(chain.folder.json("check-blocks cold")["last_height"], 64);
 
-    let check = format!("check-blocks cold --trusted-hash {}", change["hash"].as_str().unwrap());
-    chain.folder.fails(&check, &[&format!("keys that retire after height {}", change["boundary_height"])]);
+    let trusting = format!("check-blocks cold --trusted-hash {}", change["hash"].as_str().unwrap());
+    for check in ["check-blocks cold", &trusting] {
+        chain.folder.fails(check, &[&format!("keys that retire after height {}", change["boundary_height"])]);
+    }
 }
 
 #[test]

@@ -100,6 +100,7 @@ fn a_reference_is_read_as_every_client_reads_it() {
 #[test]
 fn a_whole_block_of_retired_keys_holds_no_transfer_that_their_receipt_could_not() {
     let (folder, chain) = reader();
+    let before_the_boundary = &tidewater_chain::AsOf::genesis(&*chain);
     for case in cases("epoch_receipts") {
         let receipt: Receipt = from_value(case["input"].clone()).unwrap();
         let block = FinalBlock { proof: receipt.block.clone(), transfers: Some(vec![receipt.transfer]) };
@@ -111,8 +112,11 @@ fn a_whole_block_of_retired_keys_holds_no_transfer_that_their_receipt_could_not(
             let expected = if case["valid"] == true { UNTIED } else { 1 };
             assert_eq!(output.status.code(), Some(expected), "{kind}: {output:?}");
         }
-        assert_eq!(receipt.verify(&*chain).is_ok(), case["valid"]);
-        assert_eq!(ProvenBlock::check(block, receipt.block.header.height, &*chain).is_ok(), case["valid"]);
+        assert_eq!(receipt.verify(before_the_boundary).is_ok(), case["valid"]);
+        assert_eq!(
+            ProvenBlock::check(block, receipt.block.header.height, before_the_boundary).is_ok(),
+            case["valid"]
+        );
     }
 }
 
@@ -139,9 +143,10 @@ fn rival_file() -> Vec<u8> {
 fn a_chain_that_was_shown_a_rival_change_verifies_no_receipt() {
     let (chain, receipt) =
         (reader().1, from_value::<Receipt>(VECTORS["receipts"][0]["input"].clone()).unwrap());
-    receipt.verify(&*chain).unwrap();
+    let verdict = || receipt.verify(&tidewater_chain::AsOf::genesis(&*chain));
+    verdict().unwrap();
     chain.read_epochs(&rival_file(), None).unwrap_err();
-    receipt.verify(&*chain).unwrap_err();
+    verdict().unwrap_err();
 }
 
 #[test]

@@ -306,7 +306,7 @@ async fn look_up(State(conduct): State<Conduct>, Path(id): Path<TransferId>) -> 
     )
 }
 
-async fn status(State(conduct): State<Conduct>) -> Json<Status> {
+pub(crate) async fn status(State(conduct): State<Conduct>) -> Json<Status> {
     tokio::time::sleep(conduct.delay).await;
     Json(Status {
         version: String::new(),

@@ -90,11 +90,9 @@ async fn a_transfer_goes_first_to_a_node_that_is_healthy() {
     static TRANSFERS: AtomicUsize = AtomicUsize::new(0);
     let unhealthy = Conduct { healthy: false, receipt: |_| _ = TRANSFERS.fetch_add(1, Relaxed), ..live() };
     let long = Duration::from_secs(60);
-    let client = client(&[unhealthy, live()]).await.with_timing(Timing {
-        patience: long,
-        request: long,
-        submit: long,
-    });
+    let client = client(&[unhealthy, live()]).await;
+    client.lease().await.unwrap();
+    let client = client.with_timing(Timing { patience: long, request: long, submit: long });
     client.height().await.unwrap();
     client.submit(&paid(1, 0)).await.unwrap();
     assert_eq!(TRANSFERS.load(Relaxed), 0);
@@ -224,18 +222,6 @@ async fn a_liar_cannot_choose_the_agreed_balance_while_the_third_node_is_down() 
     assert!(matches!(client(&nodes).await.agreed_balance(&shop()).await, Err(Error::Unanswered(_))));
 }
 
-#[tokio::test]
-async fn a_silent_node_does_not_keep_a_receipt_back_until_its_call_has_timed_out() {
-    let [patience, request, submit] = [60, 600, 16].map(std::time::Duration::from_secs);
-    let client = client(&[Conduct::default(), Conduct { paused: true, ..Conduct::default() }]).await;
-    let client = client.with_timing(tidewater_client::Timing { patience, request, submit });
-    let batch = [paid(4, 1)];
-    let (one, mut many) = tokio::join!(client.submit(&batch[0]), client.submit_batch(&batch));
-    for outcome in [one, many.remove(0)] {
-        assert_eq!(outcome.map(|it| it.transfer), Ok(batch[0]));
-    }
-}
-
 /// The time of so many payments at a till beside a node of this `conduct`, with a pause before each.
 async fn waits_beside(conduct: Conduct, payments: usize) -> (Vec<Duration>, Timing) {
     let till = client(&[Conduct::default(), conduct, Conduct::default()]).await.at_till();
@@ -257,16 +243,15 @@ async fn waits_beside(conduct: Conduct, payments: usize) -> (Vec<Duration>, Timi
 }
 
 #[tokio::test]
-async fn a_silent_node_costs_a_till_nine_slots_once() {
-    let (waits, timing) = waits_beside(Conduct { paused: true, ..Conduct::default() }, 5).await;
-    assert!((timing.objection_wait()..timing.patience * 4).contains(&waits[0]), "{waits:?}");
-    assert!(waits[1..].iter().all(|it| *it < timing.patience / 2), "{waits:?}");
-}
-
-#[tokio::test]
-async fn a_node_that_refuses_the_connection_is_not_waited_for() {
-    let (waits, timing) = waits_beside(Conduct { dead: true, ..Conduct::default() }, 1).await;
-    assert!(waits[0] < timing.patience, "{waits:?}");
+async fn a_silent_or_dead_node_costs_a_till_nine_slots_once() {
+    for conduct in
+        [Conduct { paused: true, ..Conduct::default() }, Conduct { dead: true, ..Conduct::default() }]
+    {
+        let (waits, timing) = waits_beside(conduct, 5).await;
+        assert!((timing.objection_wait()..timing.patience * 4).contains(&waits[0]), "{waits:?}");
+        assert!(waits[1..].iter().all(|it| *it < timing.patience / 2), "{waits:?}");
+        tokio::time::resume();
+    }
 }
 
 #[tokio::test]
@@ -286,13 +271,4 @@ async fn a_silent_node_is_waited_for_once_by_a_client_that_syncs_its_epochs_or_r
     };
     let waits = within(timing.submit, async { [later(true).await, later(false).await] }).await.unwrap();
     assert!(waits.iter().all(|it| *it < timing.patience), "{waits:?}");
-}
-
-#[tokio::test]
-async fn nor_does_a_silent_node_keep_back_a_receipt_that_has_come_late() {
-    let [patience, request, submit] = [60, 600, 16].map(Duration::from_secs);
-    let late = Conduct { receipt_delay: submit * 5 / 8, ..Conduct::default() };
-    let client = client(&[late, Conduct { paused: true, ..Conduct::default() }]).await;
-    let outcome = client.with_timing(Timing { patience, request, submit }).submit(&paid(4, 1)).await;
-    assert_eq!(outcome.map(|it| it.transfer), Ok(paid(4, 1)));
 }

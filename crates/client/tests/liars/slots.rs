@@ -8,7 +8,7 @@ use std::time::Duration;
 use axum::extract::{Path, Query, State};
 use axum::routing::get;
 use axum::{Json, Router};
-use tidewater_api::{Code, EpochsPage, EpochsQuery, ExcerptsQuery, FinalBlock, write_line};
+use tidewater_api::{Code, EpochsPage, EpochsQuery, ExcerptsQuery, FinalBlock, Status, write_line};
 use tidewater_chain::testing::TestChain;
 use tidewater_chain::{
     Batch, Block, Chain, Change, FinalityProof, Header, Height, Parameter, Transfer, TransferId,
@@ -70,7 +70,10 @@ impl Halved {
         let refuser = Conduct { refusal: Some(Code::Expired), ..Conduct::default() };
         // A batch asks for no block that is far above its heartbeats.
         let at_the_tip = Conduct { tip: self.paid.payment.expires, ..refuser };
+        let chain_id = self.test.chain.id();
+        let status = async move || Json(Status { chain_id, ..crate::fake::status(State(refuser)).await.0 });
         let router = Router::new()
+            .route("/v1/status", get(status))
             .route_service("/v1/transfers/stream", at_the_tip.router())
             .route("/v1/epochs", get(epochs))
             .route("/v1/blocks", get(blocks))

@@ -23,11 +23,16 @@ impl Survey {
 }
 
 impl Sources {
+    /// A client of the sources, whose lease is kept up.
+    pub(crate) fn client(&self) -> &Client {
+        &self.survey.client
+    }
+
     /// Comes before a source's proof is believed. While proofs keep coming, those of the honest sources tell of every change.
     pub(super) async fn refresh_epochs(&self) {
         let mut last_heard = self.survey.last_heard.lock().await;
         let is_stale = last_heard.is_none_or(|it| it.elapsed() > self.timing.request);
-        if !is_stale || self.all.len() == 1 || self.survey.client.survey_all().await {
+        if !is_stale || self.all.len() == 1 || self.survey.client.sync_epochs().await.is_ok() {
             *last_heard = Some(Moment::now());
         }
     }
@@ -38,7 +43,9 @@ pub(super) async fn await_boundaries(sources: Arc<Sources>) {
     loop {
         sleep(sources.timing.objection_wait()).await;
         if sources.all.len() > 1 && sources.epochs.coming_retirement().is_some() {
-            sources.survey.client.survey_all().await;
+            let _ = sources.survey.client.sync_epochs().await;
         }
+        // A proof that is passed on cannot wait for a new one.
+        let _ = sources.survey.client.lease().await;
     }
 }

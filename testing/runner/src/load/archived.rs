@@ -7,7 +7,7 @@ use anyhow::{Context as _, Result, ensure};
 use rand::Rng;
 use rand::seq::{IndexedRandom, IteratorRandom};
 use tidewater_api::FinalBlock;
-use tidewater_chain::{Batch, Block, Body, Chain, Height, ValidatorId};
+use tidewater_chain::{AsOf, Batch, Block, Body, Chain, Height, ValidatorId};
 use tidewater_report::record::Happening;
 use tidewater_scenario::clock::now_us;
 use tidewater_scenario::seed;
@@ -47,7 +47,7 @@ async fn fetch(context: &Arc<Context>, validator: ValidatorId, height: Height) -
 }
 
 fn check(chain: &Chain, height: Height, FinalBlock { proof, transfers }: FinalBlock) -> Result<u32> {
-    proof.verify(chain)?;
+    proof.verify(&AsOf::genesis(chain))?;
     ensure!(proof.header.height == height, "it has another height");
     let body = Body::from(&Batch::new(&chain.id(), transfers.unwrap_or_default()));
     Block::join(&chain.id(), proof.header, body).context("these are not its transfers")?;

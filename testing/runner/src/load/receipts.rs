@@ -5,7 +5,7 @@ use std::sync::{Arc, OnceLock};
 
 use parking_lot::Mutex;
 use tidewater_api::{Inclusion, StreamEvent};
-use tidewater_chain::{Chain, FinalityProof, Header, Height, Transfer, merkle};
+use tidewater_chain::{AsOf, Chain, FinalityProof, Header, Height, Transfer, merkle};
 
 /// The verdicts on the proofs of so many heights are kept.
 const KEPT_HEIGHTS: usize = 16;
@@ -35,7 +35,7 @@ impl Proofs {
     pub(super) fn verify(&self, chain: &Chain, proof: &Arc<FinalityProof>) -> bool {
         // That verdict is not kept, for the same proof may hold once its epoch is known.
         if !knows_epoch_of(chain, proof) {
-            return proof.verify(chain).is_ok();
+            return proof.verify(&AsOf::genesis(chain)).is_ok();
         }
         let verdict = {
             let mut heights = self.0.lock();
@@ -49,7 +49,7 @@ impl Proofs {
             });
             known[place].1.clone()
         };
-        *verdict.get_or_init(|| proof.verify(chain).is_ok())
+        *verdict.get_or_init(|| proof.verify(&AsOf::genesis(chain)).is_ok())
     }
 }
 

@@ -87,6 +87,20 @@ fn verifies_offline(chain: &Chain, boundary: u64, hash: &str) {
     assert!(at_home(&format!("epochs --out elsewhere {}", chain.api())) && at_home("verify new.json"));
 
     assert_eq!(folder.json(&format!("epochs {}", chain.api()))["trusted_hash"], hash);
+    let with_no_folder = |options: &str| {
+        let mut command = folder.command(&format!(
+            "balance {} {} {options}",
+            folder.ok("address shop.key").trim(),
+            chain.api()
+        ));
+        command.envs(["HOME", "TMPDIR"].map(|name| (name, folder.path("genesis.json")))).output().unwrap()
+    };
+    let refusal = String::from_utf8(with_no_folder("").stderr).unwrap();
+    assert!(
+        refusal.contains("to remember two rival changes"),
+        "a run that could forget a rival answers: {refusal}"
+    );
+    assert!(with_no_folder(&format!("--trusted-hash {hash}")).status.success());
     folder.ok(&format!("verify new.json --trusted-hash {hash} --not-before {}", boundary + 1));
     folder.fails("verify new.json --not-before 9000000", &["NOT valid", "before 9000000"]);
     let unknown = format!("--trusted-hash {}", "07".repeat(32));

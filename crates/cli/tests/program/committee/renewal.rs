@@ -137,15 +137,19 @@ fn a_receipt_that_one_leaver_of_five_has_completed_is_never_valid_and_a_true_one
 }
 
 #[test]
-fn a_shop_that_checks_offline_goes_on_taking_receipts_while_a_small_change_is_announced() {
+fn offline_receipts_pass_until_the_epochs_file_has_a_small_change_and_then_wait_for_their_renewal() {
     let mut chain = Chain::prepare_with(&[1, 1], 0, "--replay-window 4096");
     chain.launch();
     chain.pay(0, "before.json");
     chain.propose("--stake v1=2", 0..2);
     chain.enact();
     chain.pay(0, "during.json");
+    chain.folder.ok("verify during.json");
     eventually("the change", || {
         chain.folder.json(&format!("epochs {}", chain.api()))["epochs"][1].is_object()
     });
-    chain.verifies(&["before.json", "during.json"]);
+    for command in ["verify before.json", "verify during.json", &format!("renew during.json {}", chain.api())]
+    {
+        ends(&chain.folder, command, 5, "untied");
+    }
 }

@@ -214,7 +214,7 @@ async fn a_forger_that_passes_every_true_header_on_cannot_tie_its_block_to_them(
         let (node, mut forged) =
             (stage.world.serve(Conduct::Honest).await, fork.world.block(4).unwrap().proof);
         let verdict = informed(&stage, vec![node.clone()], 3_000).complete(&node, &mut forged).await;
-        assert_eq!(verdict, Err(ProofError::NotInHistory.into()));
+        assert_eq!(verdict.err(), Some(ProofError::NotInHistory.into()));
     }
 }
 
@@ -473,11 +473,11 @@ async fn outnumbered(stage: &Stage, fork: &Stage) -> Client {
 }
 
 #[tokio::test]
-async fn a_till_that_has_signed_by_a_majority_of_forgers_takes_no_receipt_from_them() {
+async fn a_till_neither_signs_by_a_majority_of_forgers_nor_takes_a_receipt_from_them() {
     let (stage, fork, unpaid) = replayed();
     let till = outnumbered(&stage, &fork).await.at_till();
     till.expiry().await.unwrap();
-    assert_eq!(till.chain().latest_epoch().number, 0, "signing has waited for the slow node");
+    assert_eq!(till.chain().latest_epoch().number, 1, "signing has not waited for the slow node");
     assert_eq!(look_up(&till, &unpaid).await, Ok(None));
 }
 
