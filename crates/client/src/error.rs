@@ -126,6 +126,12 @@ impl Fault {
         }
     }
 
+    /// Only the text of a cause is kept. These are `ENFILE` and `EMFILE`.
+    pub(crate) fn is_lack_of_files(&self) -> bool {
+        let names = |cause: &str| [23, 24].iter().any(|it| cause.ends_with(&format!("(os error {it})")));
+        matches!(self, Self::Unreachable(cause) if names(cause))
+    }
+
     pub(crate) fn is_absence(&self) -> bool {
         *self == Self::Absent || self.code() == Some(Code::NotFound)
     }

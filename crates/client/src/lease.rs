@@ -21,8 +21,8 @@ use crate::{CachingVerifier, Client, Endpoint, Epochs, Error, Fault};
 const MOST_SURVEYS: usize = 3;
 
 /// Each survey in vain costs connections, and a proxy shuts out an address that opens too many. So after this many in a row, the
-/// last one's faults stand for a slot.
-const MOST_FAILURES: usize = 8;
+/// last one's faults stand for two slots.
+const MOST_FAILURES: usize = 6;
 
 /// Shows that every node was lately asked about changes of committee, so that no boundary can have passed unheard of, unless no
 /// honest node could be heard. It is good for answers that came before it. Get another for later ones, which is usually instant.
@@ -176,7 +176,7 @@ impl Client {
         let (began, excused) = (Moment::now(), known.as_ref().map_or(&[][..], |it| &it.places));
         let name = |faults| self.locations().map(ToString::to_string).zip(faults).collect::<Faults>();
         if let Some((MOST_FAILURES.., at, faults)) = &*self.leases.failures.lock()
-            && at.elapsed() < self.timing.slot()
+            && at.elapsed() < self.timing.slot() * 2
         {
             return Err(faults.clone());
         }
@@ -246,7 +246,8 @@ impl Nodes for Client {
     }
 
     async fn check(&self, node: Endpoint, status: &Status) -> Result<(), Fault> {
-        self.epochs.on_status(&node, status).await
+        // A balancer that deals each request anew may give the proof's to dead or silent nodes.
+        self.timing.persist(|| self.epochs.on_status(&node, status)).await
     }
 
     fn changes(&self) -> Result<u32, Fault> {

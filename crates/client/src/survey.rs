@@ -10,10 +10,14 @@ use futures_util::StreamExt;
 use futures_util::stream::FuturesUnordered;
 use parking_lot::{Mutex, MutexGuard};
 use tidewater_api::{Code, Status};
-use tokio::time::{Instant, sleep, sleep_until};
+use tokio::time::{Instant, sleep, sleep_until, timeout};
 
 use crate::retries::TRIES;
 use crate::{Fault, Timing};
+
+/// So many requests to one URL stay open to the end. Others last for so many slots, which bounds the sockets at a silent URL.
+const LASTING_REQUESTS: usize = 3;
+const SLOTS_OF_OTHERS: u32 = 5;
 
 /// What a survey asks, and checks the answers with.
 pub(crate) trait Nodes {
@@ -60,6 +64,8 @@ struct Url {
     /// Its answers that were not current, but for `busy`.
     failures: usize,
     is_waiting: bool,
+    /// Whether this process has lacked a socket to ask it with.
+    was_unasked: bool,
     fault: Option<Fault>,
 }
 
@@ -144,8 +150,7 @@ impl<'a, N: Nodes> Survey<'a, N> {
         };
         let Some(waited) = first_checked_at.map(|at| counted - at) else {
             let is_over = |url: &Url| url.has_failed() || (counted >= self.timing.request && !may_prove(url));
-            let faults = || urls.iter().map(|url| url.fault.clone().unwrap_or(Fault::TimedOut)).collect();
-            return urls.iter().all(is_over).then(|| Err(faults()));
+            return urls.iter().all(is_over).then(|| Err(faults_of(urls)));
         };
         let has_excused = waited < self.timing.objection_wait();
         let is_given_up = |place: &usize| {
@@ -156,6 +161,9 @@ impl<'a, N: Nodes> Survey<'a, N> {
         };
         let unheard = Vec::from_iter((0..urls.len()).filter(|&place| !urls[place].is_heard()));
         unheard.iter().all(is_given_up).then_some(())?;
+        if unheard.iter().any(|&place| urls[place].was_unasked) {
+            return Some(Err(faults_of(urls)));
+        }
         let statuses = urls.iter_mut().map(|url| url.checked.take()).collect();
         Some(Ok(Findings {
             statuses,
@@ -168,19 +176,24 @@ impl<'a, N: Nodes> Survey<'a, N> {
     /// Asks one URL until a current node answers there. Requests that are open stay so, for each may be at another node.
     async fn hear(&self, place: usize) {
         let (slot, mut open) = (self.timing.slot(), FuturesUnordered::new());
-        open.push(self.nodes.status(place, true));
+        let request = |is_first, beside: usize| async move {
+            let life = if beside < LASTING_REQUESTS { Duration::MAX } else { slot * SLOTS_OF_OTHERS };
+            timeout(life, self.nodes.status(place, is_first)).await
+        };
+        open.push(request(true, 0));
         let mut next_request = pin!(sleep_until(Instant::now() + slot));
         loop {
             self.state.lock().urls[place].is_waiting = !open.is_empty();
             let pause = tokio::select! {
                 biased;
-                Some(answer) = open.next() => match self.judge(place, answer).await {
-                    Some(pause) => pause,
-                    None => return,
-                },
+                Some(answer) = open.next() => {
+                    let Ok(answer) = answer else { continue };
+                    let Some(pause) = self.judge(place, answer).await else { return };
+                    pause
+                }
                 () = &mut next_request => Duration::ZERO,
             };
-            open.extend(pause.is_zero().then(|| self.nodes.status(place, false)));
+            open.extend(pause.is_zero().then(|| request(false, open.len())));
             next_request.as_mut().reset(Instant::now() + if pause.is_zero() { slot } else { pause });
         }
     }
@@ -207,12 +220,19 @@ impl<'a, N: Nodes> Survey<'a, N> {
                 url.news_at.take_if(|_| was_news);
                 url.checked = Some(status);
             }
-            Err(fault) => url.fault = Some(fault),
+            Err(fault) => {
+                url.was_unasked |= fault.is_lack_of_files();
+                url.fault = Some(fault);
+            }
         }
         url.failures += usize::from(!is_busy);
         let is_at_once = !is_busy && url.failures < TRIES;
         (!url.is_heard()).then(|| if is_at_once { Duration::ZERO } else { self.timing.slot() / 2 })
     }
+}
+
+fn faults_of(urls: &[Url]) -> Vec<Fault> {
+    urls.iter().map(|url| url.fault.clone().unwrap_or(Fault::TimedOut)).collect()
 }
 
 #[cfg(test)]

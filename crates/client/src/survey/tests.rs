@@ -9,6 +9,11 @@ use tidewater_chain::Hash;
 use super::*;
 
 const SLOT: Duration = Duration::from_millis(400);
+const TIMING: Timing = Timing {
+    patience: SLOT.saturating_mul(3),
+    request: SLOT.saturating_mul(24),
+    submit: SLOT.saturating_mul(300),
+};
 
 #[derive(Deserialize)]
 struct Table {
@@ -48,7 +53,12 @@ struct Stage<'a> {
     has_rival: AtomicBool,
 }
 
-impl Stage<'_> {
+impl<'a> Stage<'a> {
+    fn new(case: &'a Case) -> Self {
+        let turns = case.urls.iter().map(|_| 0.into()).collect();
+        Self { case, began: Instant::now(), turns, known: 0.into(), has_rival: false.into() }
+    }
+
     fn now(&self) -> f64 {
         self.began.elapsed().div_duration_f64(SLOT)
     }
@@ -62,6 +72,7 @@ impl Nodes for Stage<'_> {
         let node = &nodes[self.turns[place].fetch_add(1, Relaxed) % nodes.len()];
         match node.says.as_str() {
             says if says == "dead" || now < node.dead_until => return Err(Fault::Unreachable(String::new())),
+            "no_socket" => return Err(Fault::unreachable(std::io::Error::from_raw_os_error(24))),
             "busy" => return Err(Fault::Refused { code: Code::Busy, retry_after: None }),
             "other_chain" => return Err(Fault::OtherChain(Hash::ZERO)),
             "silent" => std::future::pending().await,
@@ -99,15 +110,13 @@ impl Nodes for Stage<'_> {
 #[tokio::test(start_paused = true)]
 async fn a_survey_ends_as_and_when_the_table_of_leases_says() {
     let table: Table = serde_json::from_str(include_str!("../../../../docs/lease-vectors.json")).unwrap();
-    let timing = Timing { patience: SLOT * 3, request: SLOT * 24, submit: SLOT * 300 };
     for case in &table.cases {
-        let turns = case.urls.iter().map(|_| 0.into()).collect();
-        let stage = Stage { case, began: Instant::now(), turns, known: 0.into(), has_rival: false.into() };
+        let stage = Stage::new(case);
         // The client's own dating of a lease is tested in `tests/liars/leases.rs`.
         let mut call = pin!(async {
             loop {
                 let began = stage.now();
-                match Survey::new(&stage, case.urls.len(), timing, &[]).run().await {
+                match Survey::new(&stage, case.urls.len(), TIMING, &[]).run().await {
                     Ok(_) if stage.now() - began > table.term => {}
                     Ok(_) => break "lease",
                     Err(faults) if faults.contains(&Fault::Rival(1)) => break "rival",
@@ -125,4 +134,12 @@ async fn a_survey_ends_as_and_when_the_table_of_leases_says() {
         assert_eq!((outcome, stage.known.load(Relaxed)), (&*case.outcome, case.epoch), "{}", case.name);
         assert!((case.at[0]..=case.at[1]).contains(&stage.now()), "{}: at {}", case.name, stage.now());
     }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_url_that_was_not_asked_for_want_of_a_socket_is_not_given_up() {
+    let urls = json!([[{ "says": "healthy" }], [{ "says": "no_socket" }]]);
+    let case = json!({ "name": "", "urls": urls, "outcome": "", "at": [0, 0], "epoch": 0 });
+    let case: Case = serde_json::from_value(case).unwrap();
+    assert!(Survey::new(&Stage::new(&case), 2, TIMING, &[]).run().await.is_err());
 }

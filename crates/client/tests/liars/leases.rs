@@ -109,6 +109,16 @@ async fn a_dead_or_cut_off_node_behind_a_balancer_does_not_answer_for_it() {
 }
 
 #[tokio::test]
+async fn a_balancer_that_deals_in_turn_cannot_keep_every_proof_from_its_one_live_node() {
+    let (nodes, turn) = ([honest(), dead(), dead(), dead()], Arc::new(AtomicUsize::new(0)));
+    let deal = move |request: Request| {
+        nodes[turn.fetch_add(1, Relaxed) % 4].clone().call(request).map(Result::unwrap)
+    };
+    let client = client([forger(), Router::new().fallback(deal)]).await;
+    assert!(!within(LIMIT, takes_a_forged_receipt(&client)).await.unwrap());
+}
+
+#[tokio::test]
 async fn a_node_that_names_a_change_within_nine_slots_has_time_to_prove_it() {
     let client = client([forger(), slow(honest(), 6)]).await;
     assert!(!within(LIMIT, takes_a_forged_receipt(&client)).await.unwrap());
