@@ -35,8 +35,9 @@ impl Silence {
     pub(crate) fn turn(&mut self, cx: &mut Context) -> Option<ValidatorSet> {
         let (terms, now) = (cx.terms, cx.now);
         Code::shards_needed(terms.latest())?;
-        let (committee, long, heard_at) =
-            (&terms.latest().committee, terms.chain.long_absence(), &mut self.heard_at);
+        // Our clock may run 1% fast.
+        let long = terms.chain.long_absence() * 101 / 100;
+        let (committee, heard_at) = (&terms.latest().committee, &mut self.heard_at);
         let mut is_quiet = |id: ValidatorId, span| {
             id != terms.me && now >= *heard_at[usize::from(id)].get_or_insert(now) + span
         };

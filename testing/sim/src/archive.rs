@@ -172,6 +172,7 @@ impl World<'_> {
         let is_released = host.honest && archivist.stock(now).is_released();
         for volume in std::mem::take(&mut disk.published).into_iter().filter(|_| !host.is_ghost) {
             let shares = archivist.shares(&disk, volume);
+            disk.disk.shelf.shares.insert(volume, shares.clone());
             self.oracle.archives.on_published(host.id, volume, shares, &mut self.oracle.paths)?;
         }
         self.plan_turn(index);

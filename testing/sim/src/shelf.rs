@@ -1,15 +1,17 @@
 //! The archive's files on a simulated disk.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use rand::Rng;
 use rand::seq::IteratorRandom;
-use tidewater_archive::Volume;
+use tidewater_archive::{ShareId, Volume};
 
 /// A disk's shares.
 #[derive(Default, Clone)]
 pub(super) struct Shelf {
     pub(super) files: BTreeMap<Volume, Vec<u8>>,
+    /// Which shares each of those was written with. This goes into a backup with them.
+    pub(super) shares: BTreeMap<Volume, BTreeSet<ShareId>>,
     pub(super) drafts: BTreeMap<Volume, Vec<u8>>,
     /// The files that have been spoiled, and not replaced since.
     pub(super) spoiled: Vec<Volume>,

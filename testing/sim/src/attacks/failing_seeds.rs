@@ -69,9 +69,12 @@ fn one_that_trailed_leads_again_soon_after_the_healing_with_short_slots() {
     assert_passes(4_072_350_048);
 }
 
-/// A known issue.
 #[test]
-#[should_panic(expected = "has not made its share of volume")]
-fn a_member_makes_its_share_of_each_old_volume_after_an_upheaval() {
-    assert_passes(3_008_312_038);
+fn a_member_that_gets_an_old_copy_of_its_shares_has_those_that_are_due_after_an_upheaval() {
+    [8_630_862, 3_008_311_584, 3_008_312_038, 3_008_316_167].into_iter().for_each(assert_passes);
+}
+
+#[test]
+fn a_validator_whose_clock_is_fast_excuses_nobody_early() {
+    [3_002_311_286, 3_072_311_407, 4_072_350_526].into_iter().for_each(assert_passes);
 }

@@ -29,7 +29,7 @@ const RECOVERY: Micros = 10 * SECOND;
 pub(crate) struct Archives<'a> {
     plan: &'a Plan,
     cluster: &'a Cluster,
-    /// The shares of each volume that each validator has ever had durably, and those in its last file.
+    /// The shares of each volume that each validator has ever had durably, and those in the last file that it wrote.
     held: BTreeMap<(Volume, ValidatorId), [BTreeSet<ShareId>; 2]>,
     dealer: RefCell<Dealer>,
     /// When an archivist last heard from a peer, and when it last did so after a [`Self::silence`].
@@ -196,7 +196,7 @@ impl<'a> Archives<'a> {
     fn is_lost(&self, volume: Volume, running: &[(ValidatorId, &Disk)]) -> bool {
         let (coded, blocks) = (self.epoch_of(volume), volume_blocks(&self.cluster.chain));
         let holders = running.iter().filter(|(_, disk)| disk.shelf.has_sound(volume));
-        let shares = holders.filter_map(|(id, _)| self.held.get(&(volume, *id))).flat_map(|[_, last]| last);
+        let shares = holders.filter_map(|(_, disk)| disk.shelf.shares.get(&volume)).flatten();
         let shares = BTreeSet::from_iter(shares);
         let decodes = match coded.rules.archives_in_shards() {
             true => shares.len() >= Code::of(coded).needed(),
@@ -308,13 +308,15 @@ impl<'a> Archives<'a> {
         members.iter().find_map(|&(id, disk)| {
             let is_awaited = self.plan.retained(id) <= LONGEST_AWAITED_RETENTION;
             let is_right = |volume| {
-                let (due, held) = (self.due(volume, last, id), self.held.get(&(volume, id)));
-                held.is_some_and(|[_, held]| if can_drop { due == *held } else { due.is_subset(held) })
+                let (due, held) = (self.due(volume, last, id), disk.shelf.shares.get(&volume));
+                held.is_some_and(|held| if can_drop { due == *held } else { due.is_subset(held) })
             };
             let missing =
                 (0..owed).find(|&volume| !disk.shelf.files.contains_key(&volume) || !is_right(volume));
             if let Some(volume) = missing.or(disk.shelf.spoiled.first().copied()) {
-                Some(format!("{id} has not made its share of volume {volume}"))
+                let (due, held) = (self.due(volume, last, id), disk.shelf.shares.get(&volume));
+                let state = if disk.shelf.has_sound(volume) { "sound" } else { "missing or spoilt" };
+                Some(format!("{id} has not made its share of volume {volume}: {due:?} is due, and its file of {held:?} is {state}"))
             } else if can_drop && is_awaited && disk.first() == 1 {
                 Some(format!("{id} has dropped no block"))
             } else {
