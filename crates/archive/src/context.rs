@@ -94,6 +94,10 @@ impl Terms {
         self.chain.is_retired(self.chain.epoch_at_height(height))
     }
 
+    pub(crate) fn has_retirement(&self) -> bool {
+        self.is_retired(1)
+    }
+
     /// How `volume` is coded, and who keeps it.
     pub(crate) fn layout(&self, volume: Volume) -> Arc<Layout> {
         // Only a succession begins within a volume, which its committee then has to code.

@@ -25,6 +25,8 @@ pub(crate) enum Flaw {
     Damaged,
     /// The disk may be out only for a moment, so this says nothing of the bytes.
     Unread,
+    /// A retired committee's blocks are in it, which no hashes tie to the present yet.
+    Untied,
 }
 
 /// All of a file but its cells.
@@ -58,7 +60,7 @@ impl Label {
         cx.disk.append(volume, &[&label[..], &hash.0, &length.to_le_bytes()].concat())
     }
 
-    /// The file may have been written under any of our member's keys.
+    /// The file may have been written under any of our member's keys. One whose blocks are not the chain's counts as damaged.
     pub(crate) fn read(terms: &Terms, disk: &dyn Disk, volume: Volume) -> Result<Self, Flaw> {
         let size = Some(disk.size(volume).ok_or(Flaw::Unread)?).filter(|&it| it > 0).ok_or(Flaw::Missing)?;
         let end = size.checked_sub(FOOT_BYTES as u64).ok_or(Flaw::Damaged)?;
@@ -68,7 +70,12 @@ impl Label {
         let start = end.checked_sub(length.into()).filter(|_| length as usize <= most);
         let label = disk.read(volume, start.ok_or(Flaw::Damaged)?, length as usize).ok_or(Flaw::Unread)?;
         let writer = terms.own_ids.iter().find(|&&id| checksum(terms, id, volume, &label) == hash);
-        writer.and_then(|&writer| Self::decode(&label, writer).ok()).ok_or(Flaw::Damaged)
+        let label = writer.and_then(|&writer| Self::decode(&label, writer).ok()).ok_or(Flaw::Damaged)?;
+        let manifest = &label.catalogue.manifest;
+        let is_true = disk.is_true(manifest.headers.last().ok_or(Flaw::Damaged)?).ok_or(Flaw::Untied)?;
+        // One that was coded across a leap may begin with other blocks than it ends with.
+        let is_chain = || !terms.has_retirement() || manifest.last_hash(terms, volume).is_some();
+        (is_true && is_chain()).then_some(label).ok_or(Flaw::Damaged)
     }
 
     /// The hash of the block before its volume.

@@ -5,9 +5,10 @@
 use std::collections::VecDeque;
 use std::iter::repeat_n;
 
+use tidewater_chain::Height;
 use tidewater_rotor::Time;
 
-use crate::context::Context;
+use crate::context::{Context, Terms};
 use crate::in_use::InUse;
 use crate::library::Library;
 use crate::policy::{
@@ -52,6 +53,12 @@ impl Seats {
         let has_room = self.waiting.len() < QUESTIONS_WAITING;
         self.waiting.extend(has_room.then_some((now, ticket, question)));
         has_room
+    }
+
+    /// Begins each question afresh, for what has been searched so far may have been forged.
+    pub(crate) fn forget_work(&mut self, terms: &Terms, first: Height) {
+        self.unfinished = InUse::new();
+        self.taken.iter_mut().for_each(|seat| seat.inquiry = Inquiry::new(terms, first, seat.question));
     }
 
     /// Whether a question waits though a seat is free.

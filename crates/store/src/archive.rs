@@ -295,7 +295,7 @@ impl Archive {
     pub(crate) fn publish(&self, block: &Arc<Block>) {
         self.ids.add(block);
         self.keep(block);
-        self.reader.history.add(block.header().height, block.id().hash);
+        self.reader.history.add_header(block.header());
         *self.reader.tip.write() = *block.header();
         self.unreached.on_final(block.header());
         self.measure_free_bytes();

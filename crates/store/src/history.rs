@@ -3,21 +3,26 @@
 //! The nodes lie in the order in which a growing chain completes them, at 82 bytes a block. Any of them may be missing or
 //! damaged. One that is, is worked out from its children, and a missing leaf from the header of the block after it. So nothing
 //! here fails a write or a start.
+//!
+//! **Neighbouring leaves are always parent and child,** for a leaf is put above another only with the header that shows it. So the
+//! leaves from the tip down to the first gap are the chain's. Those beneath a leap's gap may be retired keys' forgeries, and the
+//! tree forgets all that it has when it finds that they are.
 
 use std::fs::File;
 use std::os::unix::fs::FileExt;
 use std::time::{Duration, Instant};
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use parking_lot::Mutex;
+use parking_lot::{Mutex, RwLock};
 use tidewater_chain::{
-    BlockId, Chain, Hash, Header, Height, HistoryPath, HistoryPeaks, Subtree, history_leaf, merkle,
+    BlockId, Chain, Hash, Header, Height, HistoryPath, HistoryPeaks, Subtree, epoch_of, history_leaf, merkle,
 };
 
 use crate::Archive;
 use crate::error;
-use crate::files::open_or_create;
+use crate::files::{open_or_create, write_over};
 use crate::folder::Folder;
+use crate::reads::Reads;
 use crate::seal::{CHECKSUM_BYTES, seal, unseal};
 
 const NODE_BYTES: usize = size_of::<Node>() + CHECKSUM_BYTES;
@@ -39,6 +44,10 @@ pub(crate) struct HistoryFile {
     chain_id: Hash,
     /// The block whose leaf a path has last lacked. The nodes above a damaged one still say that they are whole.
     missed: Mutex<Option<Height>>,
+    /// Shared while a node is worked out, so that none outlasts the leaves that it came from.
+    forgetting: RwLock<()>,
+    /// Not the folder's, for nothing is lost with a page of this file.
+    reads: Reads,
 }
 
 fn leaf_of(height: Height) -> Subtree {
@@ -50,10 +59,20 @@ fn offset(subtree: Subtree) -> u64 {
     (2 * before - u64::from(before.count_ones()) + u64::from(subtree.level)) * NODE_BYTES as u64
 }
 
+fn has_retirement(chain: &Chain) -> bool {
+    chain.epochs().next().is_some_and(|first| chain.is_retired(first))
+}
+
+/// It goes by the slot, for retired keys can go on beyond their epoch's last height.
+fn is_of_retired(chain: &Chain, header: &Header) -> bool {
+    chain.epoch(epoch_of(header.slot)).is_some_and(|it| chain.is_retired(it))
+}
+
 impl HistoryFile {
     pub(crate) fn open(folder: &Folder) -> error::Result<Self> {
         let (file, label) = (open_or_create(&folder.dir.join("history"))?, folder.label);
-        Ok(Self { file, salt: label.salt, chain_id: label.chain_id, missed: Mutex::default() })
+        let (missed, forgetting, reads) = Default::default();
+        Ok(Self { file, salt: label.salt, chain_id: label.chain_id, missed, forgetting, reads })
     }
 
     fn read(&self, subtree: Subtree) -> Option<Node> {
@@ -63,8 +82,18 @@ impl HistoryFile {
     }
 
     fn write(&self, subtree: Subtree, node: Node) {
-        let _ =
-            self.file.write_all_at(&seal(self.salt ^ offset(subtree), &node, NODE_BYTES), offset(subtree));
+        let bytes = seal(self.salt ^ offset(subtree), &node, NODE_BYTES);
+        let _ = write_over(&self.file, offset(subtree), &bytes, &self.reads);
+    }
+
+    /// Nothing tells where the two chains fork, and the true one is filled in again from the tip.
+    fn forget_all(&self, height: Height) {
+        tracing::warn!(
+            height,
+            "this node had been misled: its earlier blocks do not lead to the chain's. Those that differ are set aside, and the true ones are fetched"
+        );
+        let _forgetting = self.forgetting.write();
+        let _ = self.file.set_len(0).and_then(|()| self.file.sync_all());
     }
 
     pub(crate) fn sync(&self) {
@@ -84,6 +113,7 @@ impl HistoryFile {
             (Some(node), _) => Ok(node),
             (None, None) => Err(subtree.last_height()),
             (None, Some([left, right])) => {
+                let _working = self.forgetting.read_recursive();
                 let (right, left) = (self.node(right, must_be_whole)?, self.node(left, must_be_whole)?);
                 let node = Node {
                     hash: merkle::node(&left.hash, &right.hash),
@@ -95,8 +125,29 @@ impl HistoryFile {
         }
     }
 
-    /// Takes a final block.
+    /// Takes a final block. Says whether the tree has had to forget another chain for it.
+    pub(crate) fn add_header(&self, header: &Header) -> bool {
+        let below = header.height.checked_sub(1).filter(|&it| it > 0).and_then(|it| self.block_hash(it));
+        let is_forged = below.is_some_and(|it| it != header.parent.hash);
+        if is_forged {
+            self.forget_all(header.height - 1);
+        }
+        self.put(header.height, header.id(&self.chain_id).hash);
+        is_forged
+    }
+
+    /// The same from its hash alone, unless only its header could tie it to the leaf below.
     pub(crate) fn add(&self, height: Height, hash: Hash) {
+        if !self.has_leaf_below(height) {
+            self.put(height, hash);
+        }
+    }
+
+    fn has_leaf_below(&self, height: Height) -> bool {
+        height > 1 && self.block_hash(height - 1).is_some()
+    }
+
+    fn put(&self, height: Height, hash: Hash) {
         match self.block_hash(height) {
             Some(held) if held == hash => return,
             // All that rests on the other block lies after it.
@@ -108,18 +159,28 @@ impl HistoryFile {
         let _ = self.node(Subtree { level, index: (height >> level) - 1 }, false);
     }
 
-    /// Takes nodes from elsewhere, which stand in for the blocks beneath them until those are here.
+    /// Takes true nodes from elsewhere, which stand in for the blocks beneath them until those are here.
     pub(crate) fn graft(&self, nodes: impl Iterator<Item = (Subtree, Hash)>) {
-        for (subtree, hash) in nodes.filter(|it| self.read(it.0).is_none()) {
+        let nodes = Vec::from_iter(nodes);
+        let differs = |it: &&(Subtree, Hash)| self.node(it.0, false).is_ok_and(|own| own.hash != it.1);
+        if let Some((subtree, _)) = nodes.iter().find(differs) {
+            self.forget_all(subtree.last_height());
+        }
+        for (subtree, hash) in nodes.into_iter().filter(|it| self.read(it.0).is_none()) {
             self.write(subtree, Node { hash, is_whole: false });
         }
+    }
+
+    /// The last block up to `top` whose leaf has never been here.
+    fn last_missing(&self, top: Height) -> Option<Height> {
+        Subtree::peaks(top).find_map(|peak| self.node(peak, true).err())
     }
 
     /// The last block of a run below `tip` whose leaves are known to be missing.
     fn gap(&self, tip: Height) -> Option<Height> {
         let missed = self.missed.lock().filter(|&it| it < tip);
         let damaged = missed.filter(|&it| self.block_hash(it).is_none()).map(|it| self.end_of_run(it, tip));
-        damaged.or_else(|| Subtree::peaks(tip).find_map(|peak| self.node(peak, true).err()))
+        damaged.or_else(|| self.last_missing(tip))
     }
 
     /// A block whose leaf is missing while the next one's is here, between two such blocks.
@@ -134,9 +195,59 @@ impl HistoryFile {
 
 /// The tree of history. These calls may wait for the disk, and do not depend on which blocks are still held.
 impl Archive {
-    /// The hash of the final block at `height`, unless the tree lacks it.
+    /// The hash of the final block at `height`, unless the tree lacks it. From before a leap it may not be [tied](Self::tied_hash).
     pub fn block_hash(&self, height: Height) -> Option<Hash> {
         (1..=self.height()).contains(&height).then(|| self.reader.history.block_hash(height))?
+    }
+
+    /// The same, unless retired keys may have forged it.
+    pub fn tied_hash(&self, chain: &Chain, height: Height) -> Option<Hash> {
+        let hash = self.block_hash(height)?;
+        (!has_retirement(chain) || height > self.last_untied(chain)).then_some(hash)
+    }
+
+    /// The highest block from before the last leap that no hashes tie to the present, or 0. A block that a committee has certified
+    /// which is not retired needs none, and ties those beneath it.
+    fn last_untied(&self, chain: &Chain) -> Height {
+        let (leaps, history) = (self.leaps(), &self.reader.history);
+        let mut gap = history.last_missing(leaps.base).unwrap_or(0);
+        for last in leaps.left_behind.iter().rev().map(|blocks| blocks.end - 1) {
+            let is_present = |header: Header| {
+                !is_of_retired(chain, &header)
+                    && history.block_hash(last) == Some(header.id(&history.chain_id).hash)
+            };
+            if last < gap && self.header(last).is_ok_and(|it| it.is_some_and(is_present)) {
+                gap = history.last_missing(last).unwrap_or(0);
+            }
+        }
+        gap
+    }
+
+    /// Whether the log ends in the epoch of a committee that has retired, whose keys may then have filled it.
+    pub fn ends_before_a_retirement(&self, chain: &Chain) -> bool {
+        let tip = self.reader.tip();
+        tip.height > 0 && is_of_retired(chain, &tip)
+    }
+
+    /// Whether a `header` that was found on this disk is the chain's. It may have been written while retired keys misled this node,
+    /// or be a copy. Of those from before a leap, that is not known until the tree has been filled in down to them.
+    pub fn is_true(&self, chain: &Chain, header: &Header) -> Option<bool> {
+        let (height, is_retired) = (header.height, is_of_retired(chain, header));
+        if !has_retirement(chain) {
+            return Some(true);
+        } else if is_retired && u64::from(chain.epoch_at_height(height).number) > epoch_of(header.slot) {
+            return Some(false);
+        }
+        match self.tied_hash(chain, height) {
+            Some(hash) => Some(hash == header.id(&self.reader.history.chain_id).hash),
+            None if is_retired && height <= self.leaps.lock().base => {
+                if height > self.last_untied(chain) {
+                    *self.reader.history.missed.lock() = Some(height);
+                }
+                None
+            }
+            None => Some(true),
+        }
     }
 
     /// The peaks at the last final block, unless the tree lacks one.
@@ -166,19 +277,26 @@ impl Archive {
     pub fn fill_history(&self, budget: Duration, mut other: impl FnMut(Height) -> Option<Header>) -> bool {
         let (history, tip, began) = (&self.reader.history, self.reader.tip(), Instant::now());
         if tip.height > 0 {
-            history.add(tip.height, tip.id(&history.chain_id).hash);
+            history.add_header(&tip);
         }
         while let Some(gap) = history.gap(tip.height) {
+            let mut header = |height, hash: Option<Hash>| {
+                let is_it = |it: &Header| Some(it.id(&history.chain_id).hash) == hash;
+                let logged = self.reader.heights.row(height).ok().flatten().map(|row| row.header);
+                let found = logged.filter(is_it).or_else(|| other(height).filter(is_it));
+                history.missed.lock().take_if(|_| found.is_none());
+                found
+            };
             for height in (1..=gap).rev().take(RUN).take_while(|&it| history.block_hash(it).is_none()) {
-                let hash = history.block_hash(height + 1);
-                let is_child = |it: &Header| Some(it.id(&history.chain_id).hash) == hash;
-                let logged = self.reader.heights.row(height + 1).ok().flatten().map(|row| row.header);
-                let Some(child) = logged.filter(is_child).or_else(|| other(height + 1).filter(is_child))
-                else {
-                    history.missed.lock().take();
-                    return false;
-                };
-                history.write(leaf_of(height), Node { hash: child.parent.hash, is_whole: true });
+                let Some(child) = header(height + 1, history.block_hash(height + 1)) else { return false };
+                if !history.has_leaf_below(height) {
+                    history.write(leaf_of(height), Node { hash: child.parent.hash, is_whole: true });
+                    continue;
+                }
+                let Some(own) = header(height, Some(child.parent.hash)) else { return false };
+                if history.add_header(&own) {
+                    return true;
+                }
             }
             if history.block_hash(gap).is_none() {
                 return false;

@@ -153,6 +153,19 @@ fn a_validator_says_which_shares_it_cannot_remake() {
 }
 
 #[test]
+fn a_validator_does_not_say_that_it_wants_no_block_before_it_has_read_its_cells() {
+    let mut world = World::archived(&[1], &[24_000; 8]);
+    world.members[0].disk.files.get_mut(&1).unwrap()[0] ^= 1;
+    world.start(0);
+    world.run_until(|world| {
+        let (archivist, disk) = (world.members[0].archivist.as_ref().unwrap(), &world.members[0].disk);
+        let wanted = archivist.wanted(disk, 1);
+        assert!(wanted.is_some() || !archivist.has_surveyed(disk), "it needs no block");
+        wanted == Some(5..=8)
+    });
+}
+
+#[test]
 fn blocks_that_are_restored_at_one_validator_give_all_their_shares_back_and_only_then_go() {
     for restorer in [0, 3] {
         let mut world = lost();

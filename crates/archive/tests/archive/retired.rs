@@ -160,6 +160,28 @@ fn a_forged_copy_of_the_shares_is_not_served_and_is_made_again() {
     gives_the_true_blocks(&mut world, STAYER);
 }
 
+/// It has just leapt over the retirement, so its files are to be handed on, and it is to gain shares.
+#[test]
+fn shares_that_are_not_tied_yet_are_neither_served_nor_replaced() {
+    let mut world = after_the_retirement();
+    let before = world.members[STAYER].disk.files[&0].clone();
+    let disk = &mut world.members[STAYER].disk;
+    disk.leap(disk.tip, disk.tip);
+    disk.untied_below = FORGED + 1;
+    NEWCOMERS.for_each(|id| world.start(id));
+    world.run_for(0.1);
+    let word = world.word_of(STAYER, 0);
+    assert!(
+        matches!(word, tidewater_archive::Message::WordIn(0, word, _) if word.share.is_none()),
+        "{word:?}"
+    );
+    world.run_for(40.0);
+    assert!(world.shortfall(STAYER).is_some() && world.members[STAYER].disk.files[&0] == before);
+    world.members[STAYER].disk.untied_below = 0;
+    world.run_until(|world| world.shortfall(STAYER).is_none());
+    gives_the_true_blocks(&mut world, STAYER);
+}
+
 #[track_caller]
 fn finds_the_third_block(world: &mut World, question: Question) {
     assert!(matches!(world.ask(4, question), Answer::Block(block, _) if block == *world.block(3)));

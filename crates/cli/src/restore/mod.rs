@@ -80,10 +80,16 @@ impl Restore {
             None => error,
         };
         let (mut sources_left, mut given_up_at) = (Some(sources.clone()), None);
-        while next <= last
-            && let Some(volume) =
-                wanted_blocks(&data_dir, next, self.heights.is_some()).map_err(with_source_end)?
-        {
+        let mut may_look_again = self.heights.is_none();
+        while next <= last {
+            let Some(volume) = self.next_wanted(&data_dir, next).await.map_err(with_source_end)? else {
+                // It may have found damage meanwhile, among the volumes that we have passed.
+                if next > 1 && first_failure.is_none() && std::mem::take(&mut may_look_again) {
+                    next = 1;
+                    continue;
+                }
+                break;
+            };
             next = volume.end() + 1;
             let blocks = next - volume.start();
             spinner.set_message(format!("Restoring blocks from height {}", volume.start()));
@@ -148,6 +154,17 @@ impl Restore {
             ),
         };
         out.show(&words, &json!({ "restored_blocks": restored }))
+    }
+
+    /// The next volume to bring. The validator may need a moment to check its shares before it can say that there is none.
+    async fn next_wanted(&self, data_dir: &Path, from: Height) -> Result<Option<RangeInclusive<Height>>> {
+        let began = Instant::now();
+        loop {
+            match wanted_blocks(data_dir, from, self.heights.is_some()) {
+                Err(_) if began.elapsed() < PATIENCE / 2 => tokio::time::sleep(PAUSE).await,
+                outcome => return outcome,
+            }
+        }
     }
 
     /// Gives how many it brought, and the sources' first failure.

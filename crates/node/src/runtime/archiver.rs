@@ -218,6 +218,9 @@ impl Worker<'_> {
         let (archive, mut headers, mut is_waiting) = (&self.disk.node.archive, Vec::<Header>::new(), false);
         let has_more = archive.fill_history(HISTORY_WORK, |height| {
             if headers.iter().all(|it| it.height != height) {
+                if let Some(header) = self.disk.candidate_header(height) {
+                    return Some(header);
+                }
                 headers = self.archivist.fetch_headers(now, &mut self.disk, height, &mut self.out);
                 is_waiting = headers.is_empty();
             }

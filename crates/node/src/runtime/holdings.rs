@@ -127,6 +127,22 @@ impl<'a> Holdings<'a> {
         Ok(true)
     }
 
+    /// Whether a block from before the last leap is not known to be the chain's. To the archivist it is one that cannot be read.
+    fn is_set_aside(&self, height: Height) -> bool {
+        let Handle { archive, chain, .. } = self.node;
+        height <= self.base()
+            && self.stored_header(height).is_none_or(|it| archive.is_true(chain, &it) != Some(true))
+    }
+
+    /// A header from outside the shares that may tie the blocks below it, though it is not tied itself yet.
+    pub(super) fn candidate_header(&self, height: Height) -> Option<Header> {
+        self.loose_entry(height).map(|it| it.0).filter(|it| self.is_true(it) != Some(false))
+    }
+
+    fn stored_header(&self, height: Height) -> Option<Header> {
+        self.found(self.node.archive.header(height)).or_else(|| Some(self.loose_entry(height)?.0))
+    }
+
     fn loose_entry(&self, height: Height) -> Option<(Header, Option<Finality>)> {
         self.found(self.rescued.entry(height)).or_else(|| self.found(self.samples.entry(height)))
     }
@@ -208,18 +224,24 @@ impl Disk for Holdings<'_> {
     }
 
     fn header(&self, height: Height) -> Option<Header> {
-        self.found(self.node.archive.header(height)).or_else(|| Some(self.loose_entry(height)?.0))
+        self.stored_header(height).filter(|_| !self.is_set_aside(height))
     }
 
     fn final_hash(&self, height: Height) -> Option<Hash> {
-        self.node.archive.block_hash(height)
+        self.node.archive.tied_hash(&self.node.chain, height)
+    }
+
+    fn is_true(&self, header: &Header) -> Option<bool> {
+        self.node.archive.is_true(&self.node.chain, header)
     }
 
     fn certificates(&self, height: Height) -> Option<Option<Finality>> {
+        (!self.is_set_aside(height)).then_some(())?;
         self.found(self.node.archive.finality(height).map(Some)).or_else(|| Some(self.loose_entry(height)?.1))
     }
 
     fn transfers(&self, height: Height) -> Option<Vec<Transfer>> {
+        (!self.is_set_aside(height)).then_some(())?;
         self.found(self.node.archive.transfers(height))
             .or_else(|| self.found(self.rescued.transfers(height)))
             .or_else(|| self.found(self.samples.transfers(height)))
@@ -230,7 +252,7 @@ impl Disk for Holdings<'_> {
     }
 
     fn recent(&self, height: Height) -> Option<Arc<Block>> {
-        self.node.archive.cached(height)
+        self.node.archive.cached(height).filter(|_| !self.is_set_aside(height))
     }
 
     fn size(&self, volume: Volume) -> Option<u64> {

@@ -119,6 +119,15 @@ impl Service {
         let _ = self.progress.is_retired.subscribe().wait_for(|&it| it && self.height() < height).await;
     }
 
+    /// To be asked before reading any block. A member may have learnt of a retirement that its log has yet to pass, and only that
+    /// ties its blocks to the present.
+    fn check_tied(&self) -> Result<(), Code> {
+        let may_be_misled = self.archive.ends_before_a_retirement(&self.chain)
+            && !self.backend.is_follower()
+            && !self.is_retired();
+        if may_be_misled { self.check_serving() } else { Ok(()) }
+    }
+
     pub(crate) fn has_lost_disk(&self) -> bool {
         self.progress.has_lost_disk()
     }

@@ -37,6 +37,7 @@ impl Service {
         read: impl FnOnce(&Archive) -> Result<T, Error> + Send + 'static,
     ) -> Result<Result<T, Height>, Problem> {
         timeout(PATIENCE, self.archived(height)).await.map_err(|_| Code::Busy)?;
+        self.check_tied()?;
         let (archive, (reply, answer)) = (self.archive.clone(), oneshot::channel());
         // Work for a client that has left is skipped.
         let pulse = self.reading.clone();
@@ -78,6 +79,7 @@ impl Service {
     }
 
     async fn recall(&self, question: Question) -> Result<(Answer, Pass), Problem> {
+        self.check_tied()?;
         self.ask_in_turn(&self.seats, question, Backend::recall).await
     }
 

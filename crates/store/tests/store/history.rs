@@ -7,6 +7,7 @@ use tidewater_chain::testing::{TestChain, history_proof};
 use tidewater_chain::*;
 use tidewater_store::{Archive, Opened};
 
+use crate::bad_sectors::spoil;
 use crate::world::{World, append};
 
 /// Beyond the boundary of the upgrade, and no power of two.
@@ -141,4 +142,53 @@ fn one_path_from_another_node_proves_all_later_blocks_too() {
     };
     store.archive.keep_history_path(&case.chain, 701, &path);
     assert_eq!(case.provable(&store.archive), BLOCKS - 700);
+}
+
+#[test]
+fn a_bad_sector_under_the_tree_of_history_is_written_over() {
+    let case = Case::new();
+    case.world.checkpoint_at(BLOCKS);
+    spoil(&case.world.path("history"), 8_192);
+    let store = case.world.open();
+    case.provable(&store.archive);
+    case.fill(&store.archive, |_| None);
+    assert_eq!(case.provable(&store.archive), BLOCKS);
+}
+
+/// A folder that had followed another chain up to the height `last` when it leapt to 700, and a view in which those keys have retired.
+fn misled(case: &Case, forged: &World, last: Height) -> (Opened, std::sync::Arc<Chain>) {
+    let mut store = forged.open();
+    forged.advance(&mut store, last);
+    let mut ledger = case.world.open().ledger;
+    (1..=700).for_each(|height| ledger.finalize(case.world.block(height)).unwrap());
+    store.log.leap(ledger.snapshot(), None).unwrap();
+    let test = TestChain::new(&[1, 1]);
+    test.change(vec![Change::SetStake { member: 0, stake: 0 }, Change::Set(Parameter::Protocol(2))]);
+    test.chain.on_begun(1);
+    (store, test.chain)
+}
+
+#[test]
+fn blocks_from_before_a_leap_over_a_retirement_count_only_once_hashes_tie_them() {
+    for (is_forged, last) in [(false, 300), (true, 300), (false, 699), (true, 699)] {
+        let (case, before) = (Case::new(), World::new(last, u64::from(is_forged)));
+        let (store, chain) = misled(&case, &before, last);
+        let verdict = |archive: &Archive| archive.is_true(&chain, before.block(5).header());
+        assert_eq!((verdict(&store.archive), store.archive.tied_hash(&chain, 5)), (None, None));
+        drop(store);
+        let store = before.open();
+        // A start fills in what its own log shows.
+        assert_eq!(verdict(&store.archive), (!is_forged && last == 699).then_some(true));
+        case.fill(&store.archive, Some);
+        assert_eq!(verdict(&store.archive), Some(!is_forged));
+        assert_eq!(store.archive.history_peaks(), Some(case.world.peaks(700)));
+    }
+}
+
+#[test]
+fn true_peaks_take_the_place_of_forged_ones() {
+    let (case, before) = (Case::new(), World::new(600, 1));
+    let (mut store, _) = misled(&case, &before, 600);
+    append(&mut store, &[Record::History(case.world.peaks(700))]);
+    assert_eq!(store.archive.history_peaks(), Some(case.world.peaks(700)));
 }

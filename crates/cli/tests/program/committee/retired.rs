@@ -177,6 +177,46 @@ fn retired_keys_do_not_mislead_a_new_machine_that_hears_nobody_else() {
     stands_until(&mut chain, |_| false);
 }
 
+/// The victim has followed the false chain for so many `blocks` beyond the true boundary, or else for only a few. Then its
+/// operator names an honest source.
+fn recovers_from_the_false_chain(blocks: Option<u64>) {
+    let (mut chain, _) = beside_a_false_chain();
+    let log = chain.folder.read("2.log");
+    let boundary: u64 =
+        log.split("first_height=").nth(1).unwrap().split(' ').next().unwrap().parse().unwrap();
+    chain.replace_machine(VICTIM);
+    chain.start(VICTIM..HONEST);
+    let goal = blocks.map_or(8, |it| boundary + it);
+    eventually("it is misled", || chain.height(VICTIM) >= Some(goal));
+    let last = chain.height(VICTIM).unwrap();
+    chain.kill(RETIRED..HONEST);
+    chain.signal(HONEST, rustix::process::Signal::CONT);
+    let true_block = chain.header(HONEST, 2);
+    chain.set(VICTIM, &format!("sources = ['127.0.0.1:{}']", chain.port(HONEST)));
+    chain.start(VICTIM..HONEST);
+    eventually("it votes on the true chain", || {
+        let answer = serde_json::from_str::<Value>(&chain.get(VICTIM, "/v1/blocks/2")).unwrap_or_default();
+        let header = &answer["proof"]["header"];
+        assert!(header.is_null() || *header == true_block, "it serves a forged block");
+        chain.status(VICTIM)["epoch"] == 1 && chain.is_voting(VICTIM)
+    });
+    for height in 1..=last {
+        assert_eq!(chain.header(VICTIM, height), chain.header(HONEST, height), "block {height} is forged");
+    }
+    eventually("it is whole", || chain.status(VICTIM)["lacking"].is_null());
+    assert!(chain.folder.read("1.log").contains("had been misled"));
+}
+
+#[test]
+fn a_misled_validator_sets_the_forged_blocks_aside_and_serves_the_true_ones() {
+    recovers_from_the_false_chain(None);
+}
+
+#[test]
+fn a_misled_validator_recovers_from_a_false_chain_that_is_longer_than_the_true_one() {
+    recovers_from_the_false_chain(Some(30));
+}
+
 #[test]
 fn a_retired_source_does_not_outweigh_an_honest_peer() {
     let (mut chain, _) = beside_a_forged_change();
