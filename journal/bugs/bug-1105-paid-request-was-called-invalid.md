@@ -11,3 +11,5 @@
 **Cost.** One barrier before a refusal.
 
 **Test.** `a_request_is_not_called_invalid_by_the_height_of_a_node_that_is_cut_off`.
+
+TypeScript's `payRequest` does the same. Its test is `a request is not called too far ahead by the height of a node that is cut off`.
