@@ -154,9 +154,9 @@ async fn a_client_that_is_paused_during_a_survey_asks_again() {
         requests.store(0, Relaxed);
         advance(change).await;
     };
-    // The pause times this request out, and leaves the survey that it has begun.
+    // The survey outlives the call that has begun it.
     let run = async {
-        let _ = tokio::join!(client.height(), pause);
+        let _ = tokio::join!(tokio::time::timeout(SLOT / 4, client.height()), pause);
         takes_a_forged_receipt(&client).await
     };
     assert!(!within(LIMIT, run).await.unwrap());
