@@ -10,4 +10,4 @@
 
 **What it costs.** Turns are a little rarer while stake is silent.
 
-**The test** is `the_slots_of_silent_leaders_do_not_count_towards_the_downtime`.
+**The test** is `the_slots_of_silent_leaders_do_not_count_towards_the_downtime`. The finder's script now decides nothing, for the command passes over the turn that the script had laid out for it.

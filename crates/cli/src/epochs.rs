@@ -37,7 +37,7 @@ impl FetchEpochs {
         let client = Client::with_epochs(epochs.clone(), api.endpoints);
         client.sync_epochs().await?;
         // A chain that stands still has its epochs all the same.
-        let (height, chain) = (client.height().await.ok(), client.chain());
+        let (height, chain) = (client.current_height().await.ok(), client.chain());
         if let Some(rival) = epochs.rival() {
             return Err(tidewater_chain::EpochError::Rival(rival.change.epoch).into());
         }

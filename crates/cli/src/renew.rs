@@ -54,7 +54,9 @@ impl Renew {
         places.into_iter().zip(&new).for_each(|(place, proof)| *place = json!(proof));
 
         let text = laid_out_like(&text, &document)?;
-        Saved::parse(text.clone())?.check(epochs.chain()).context(forged())?;
+        let saved = Saved::parse(text.clone())?;
+        saved.check_claim(epochs.chain()).context(forged())?;
+        saved.check_rest().with_context(|| format!("{name} was not renewed"))?;
 
         let path = self.out.as_ref().unwrap_or(&self.file);
         match &self.out {

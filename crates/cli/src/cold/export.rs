@@ -22,6 +22,8 @@ use crate::{epochs, files};
 const PATIENCE: Duration = Duration::from_secs(5);
 const BUSY_PATIENCE: Duration = Duration::from_secs(60);
 const AGAIN: &str = "move that file away, and run this again to fetch it anew";
+const UNKNOWN_HEIGHT: &str =
+    "the chain's height is unknown; name another node, or the last block with --heights";
 
 /// Write the chain's blocks to a folder, for cold storage
 ///
@@ -45,10 +47,11 @@ impl ExportBlocks {
         let epochs = Arc::new(trust.online(&genesis)?);
         let client = Client::with_epochs(epochs.clone(), api.endpoints);
         let (first, last) = self.heights.into_inner();
-        // In a stall no node gives its height, but each still gives its blocks.
-        let tip = match client.height().await {
-            Err(_) if last < Height::MAX => last,
-            tip => tip.context("the chain's height is unknown; name the last block with --heights")?,
+        // In a stall, or cut off, no node shows how far the chain has come, but each still gives its blocks.
+        let (tip, doubt) = match client.current_height().await {
+            Ok(tip) => (tip, None),
+            Err(_) if last < Height::MAX => (last.saturating_add(BLOCKS - 1), None),
+            Err(error) => (client.height().await.context(UNKNOWN_HEIGHT)?, Some(error)),
         };
         let wanted = volume::number_of(first)..(volume::number_of(last) + 1).min(tip / BLOCKS);
 
@@ -105,6 +108,11 @@ impl ExportBlocks {
             (files, bytes, stream) = (files + 1, bytes + file.len(), Some((blocks, parent)));
         }
         drop(bar);
+        if let Some(error) = doubt {
+            let written = counted(files, "file");
+            return Err(error)
+                .context(format!("{written} written, but later blocks may be missing: {UNKNOWN_HEIGHT}"));
+        }
 
         let held = (!wanted.is_empty()).then(|| (wanted.start * BLOCKS + 1, wanted.end * BLOCKS));
         let words = match held {
