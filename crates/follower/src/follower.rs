@@ -15,6 +15,7 @@ use tokio::sync::{Semaphore, mpsc, oneshot};
 use crate::core::{Core, History, Input, keep_epochs};
 use crate::handle::{BALANCE_PROOFS_AT_ONCE, Handle, PATHS_AT_ONCE};
 use crate::index::Index;
+use crate::misled::{self, Misled};
 use crate::snapshots::Snapshots;
 use crate::sources::{self, Sources};
 use crate::{beginning, bootstrap};
@@ -55,9 +56,22 @@ pub struct Config {
 /// seconds to check.
 pub fn run(configure: impl FnOnce() -> Result<Config> + Send + 'static) -> Result<()> {
     let mut signals = Signals::listen()?;
-    let Some(follower) = signals.unless_stopped(|| Follower::start(configure()?))? else { return Ok(()) };
-    follower.halt.wait(signals, std::future::pending());
-    follower.stop()
+    let Some(mut config) = signals.unless_stopped(configure)? else { return Ok(()) };
+    loop {
+        let again = config.clone();
+        let Some(follower) = signals.unless_stopped(|| Follower::start(again))? else { return Ok(()) };
+        let is_stopped = signals.race(follower.halt.raised()).is_none();
+        match follower.stop() {
+            Err(error) if error.is::<Misled>() && !is_stopped => tracing::warn!("{error}"),
+            outcome => return outcome,
+        }
+        // It forgets where the forged blocks had ended an epoch.
+        let chain = config.chain.at_genesis();
+        config.chain.epochs().try_for_each(|it| chain.add_epoch(it.clone()).map(drop))?;
+        chain.on_begun(config.chain.surely_begun().number);
+        (config.chain, config.sources) =
+            (chain.into(), config.sources.iter().map(Endpoint::unshared).collect());
+    }
 }
 
 /// A follower running in this process. Dropping it stops it.
@@ -87,6 +101,8 @@ impl Follower {
             format!("{} is a validator's data folder; give the follower one of its own", data_dir.display());
         // Merely to open its log could cost that validator its anchor.
         ensure!(tidewater_store::validator_of(&data_dir).is_none(), refusal);
+        misled::set_aside(&data_dir)
+            .with_context(|| format!("cannot set forged blocks aside in {}", data_dir.display()))?;
         let mut store = tidewater_store::open(&data_dir, chain.clone(), &accounts, rand::random())?;
         ensure!(store.recovered.fence.is_none(), refusal);
         tidewater_store::mark_as_followers(&data_dir)?;
@@ -119,7 +135,7 @@ impl Follower {
         let (errands, work) = sources::errands(&sources, inbox.clone());
         let (nudge, nudges) = std::sync::mpsc::sync_channel(1);
         let (recalls, questions) = mpsc::channel(MAX_RECALLS);
-        let history = History { retain_blocks, index: index.clone(), nudge_index: nudge };
+        let history = History { data_dir, retain_blocks, index: index.clone(), nudge_index: nudge };
         let core = Core::new(store, chain.clone(), errands, history, progress.clone(), metrics);
         let balance_turns = Semaphore::new(BALANCE_PROOFS_AT_ONCE);
         let handle = Arc::new(Handle {

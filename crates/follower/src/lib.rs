@@ -18,6 +18,7 @@ mod follower;
 mod handle;
 mod index;
 mod left_behind;
+mod misled;
 mod outbox;
 mod replica;
 mod snapshots;

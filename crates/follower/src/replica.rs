@@ -4,7 +4,9 @@
 use std::sync::Arc;
 
 use anyhow::{Context, Result};
-use tidewater_chain::{Batch, Block, BlockId, Finality, FinalityProof, Height, Record, Transfer, TransferId};
+use tidewater_chain::{
+    Batch, Block, BlockId, EpochNumber, Finality, FinalityProof, Height, Record, Transfer, TransferId,
+};
 use tidewater_client::ProvenBlock;
 use tidewater_ledger::Ledger;
 use tidewater_server::{Admission, NEAR_TIP_SLOTS};
@@ -16,12 +18,14 @@ use crate::outbox::{Outbox, SourceId};
 pub struct Proven {
     pub(crate) block: Arc<Block>,
     pub(crate) proof: Arc<FinalityProof>,
+    /// It was checked in the knowledge that this epoch has begun.
+    pub(crate) checked_in: EpochNumber,
 }
 
 impl From<ProvenBlock> for Proven {
     fn from(checked: ProvenBlock) -> Self {
         let (block, proof) = checked.into_parts();
-        Self { block: block.into(), proof: proof.into() }
+        Self { block: block.into(), proof: proof.into(), checked_in: 0 }
     }
 }
 
@@ -152,7 +156,7 @@ impl Replica {
         blocks: Vec<Proven>,
         outlet: &mut impl Outlet,
     ) -> Result<Vec<(TransferId, Admission)>> {
-        for Proven { block, proof } in &blocks {
+        for Proven { block, proof, .. } in &blocks {
             let height = block.header().height;
             self.ledger.finalize(block).with_context(|| {
                 format!(
@@ -165,7 +169,7 @@ impl Replica {
             outlet.append(Record::Final { block: block.clone(), finality })?;
         }
         outlet.sync()?;
-        for Proven { block, proof } in blocks {
+        for Proven { block, proof, .. } in blocks {
             self.outbox.on_final(&block);
             outlet.announce(block, proof)?;
         }

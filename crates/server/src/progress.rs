@@ -77,6 +77,8 @@ pub struct Progress {
     serving: AtomicBool,
     /// Whether it is too slow for the chain, and takes no transfer.
     trailing: AtomicBool,
+    /// Whether retired keys may have forged the blocks that it has.
+    untied: AtomicBool,
     /// Whether it no longer follows the chain.
     pub(crate) is_retired: watch::Sender<bool>,
     disk: Mutex<Disk>,
@@ -101,6 +103,7 @@ impl Progress {
             caught_up: false.into(),
             serving: false.into(),
             trailing: false.into(),
+            untied: false.into(),
             is_retired: watch::Sender::new(false),
             disk: Mutex::new(if height == 0 { Disk::Lost } else { Disk::Kept }),
             vigil: Vigil::new(uptime()),
@@ -140,6 +143,15 @@ impl Progress {
 
     pub(crate) fn is_trailing(&self) -> bool {
         self.trailing.load(SeqCst)
+    }
+
+    /// While retired keys may have forged the backend's blocks, not even those are given.
+    pub fn set_untied(&self, untied: bool) {
+        self.untied.store(untied, SeqCst);
+    }
+
+    pub(crate) fn is_untied(&self) -> bool {
+        self.untied.load(SeqCst)
     }
 
     /// The disk has turned out to be old or empty. Only single blocks are given until the backend has caught up.

@@ -1,5 +1,6 @@
 //! A follower and its clients, which begin with only the genesis, across changes of committee.
 
+mod misled;
 mod renewal;
 mod retired_keys;
 mod small_changes;

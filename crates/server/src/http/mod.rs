@@ -201,7 +201,7 @@ async fn also_when_behind(State(api): Shared, request: Request, next: Next) -> R
     let serving = api.node.check_serving();
     // A block that is asked for by its height says nothing of how far the chain has come.
     let is_by_height = ["/v1/blocks/", "/v1/history/"].iter().any(|it| request.uri().path().starts_with(it));
-    if api.node.has_lost_disk() && !is_by_height {
+    if (api.node.has_lost_disk() && !is_by_height) || api.node.is_untied() {
         serving?;
     }
     let response = next.run(request).await;

@@ -132,6 +132,10 @@ impl Service {
         self.progress.has_lost_disk()
     }
 
+    pub(crate) fn is_untied(&self) -> bool {
+        self.progress.is_untied()
+    }
+
     /// Keeps a time without clients from being taken for a pause, and after a pause finds out how far the chain has come.
     pub(crate) async fn keep_vigil(self: Arc<Self>) {
         let vigil = &self.progress.vigil;
