@@ -209,3 +209,15 @@ fn the_slots_of_silent_leaders_do_not_count_towards_the_downtime() {
         assert!(before_ours.filter(|leader| !silent.contains(leader)).count() >= 190, "slot {slot}");
     }
 }
+
+/// A known issue. A status does not name the others that trail, whose slots are skipped ahead too.
+#[test]
+#[should_panic(expected = "its window comes too soon")]
+fn the_slots_of_trailing_leaders_do_not_count_towards_the_downtime() {
+    let test = tidewater_chain::testing::TestChain::new(&[1; 25]);
+    let (committee, trailing) = (test.chain.genesis_committee(), [1, 2, 3]);
+    for slot in (0..40_000).filter(|&slot| is_turn(committee, &[], 0, slot, 190)) {
+        let before_ours = (slot + 1..).map(|it| committee.leader(it)).take_while(|&leader| leader != 0);
+        assert!(before_ours.filter(|it| !trailing.contains(it)).count() >= 190, "its window comes too soon");
+    }
+}

@@ -63,7 +63,9 @@ pub(crate) struct Clock {
     believed: Option<Setting>,
     /// A setting that is not believed, and the uptime at which it was first read.
     doubted: Option<(Setting, Duration)>,
-    /// The last setting that the chain has agreed with. Until there is one, a jump most likely sets it right, as after a boot.
+    /// The setting of the first reading.
+    first: Option<Setting>,
+    /// The last setting that the chain has agreed with. After an outage there is none until its time has caught up.
     agreed: Option<Setting>,
     /// The chain's time at the last reading.
     chain_ms: Option<UnixMs>,
@@ -80,6 +82,7 @@ impl Clock {
             wall_clock,
             believed: None,
             doubted: None,
+            first: None,
             agreed: None,
             chain_ms: None,
             ceiling,
@@ -105,7 +108,7 @@ impl Clock {
     /// clock, the next reading counts as our first, just as if the start had waited for it. A ceiling still holds.
     fn on_synchronized(&mut self) {
         if !std::mem::replace(&mut self.was_synchronized, true) {
-            self.believed = None;
+            (self.believed, self.first) = (None, None);
         }
     }
 
@@ -115,6 +118,7 @@ impl Clock {
         let capped = self.ceiling.as_ref().map_or(setting, |ceiling| ceiling.cap(setting));
         // The chain cannot gainsay a first reading, for it may have stood for any length of time.
         let mut believed = self.believed.unwrap_or(capped);
+        let first = *self.first.get_or_insert(capped);
         let same = self.doubted.filter(|(doubted, _)| (setting - doubted).abs() <= NEAR_MS);
         let doubted = same.unwrap_or((setting, uptime));
         let (is_back, lasted) = (setting + NEAR_MS < believed, uptime.saturating_sub(doubted.1));
@@ -124,7 +128,10 @@ impl Clock {
         let is_believed = match (&self.ceiling, self.agreed) {
             (Some(_), _) if is_back => fits_chain || lasted >= Ceiling::DOUBT_OF_JUMP_BACK,
             (Some(_), _) => fits_chain || setting == capped,
-            (None, None) => true,
+            (None, None) => {
+                let was_wrong = believed + up + NEAR_MS < i128::from(chain_ms);
+                was_wrong || fits_chain || (setting - first).abs() <= WAVER_MS || lasted >= DOUBT
+            }
             (None, Some(agreed)) => {
                 // A stalled chain fits any jump back as long as the stall. So it can only undo a setting that it never agreed with.
                 let is_borne_out = fits_chain && (!is_back || believed > agreed + NEAR_MS);

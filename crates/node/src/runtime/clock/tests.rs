@@ -69,10 +69,23 @@ fn a_correction_that_the_chain_bears_out_is_believed_at_once() {
 
 /// As after a power cut of machines whose clocks have no battery. Two minutes of doubt would make the time leap to the error.
 #[test]
-fn a_clock_that_is_set_before_the_chain_has_agreed_with_it_is_believed_at_once() {
-    for wrong in [DECADE, -DECADE, -7_200] {
+fn a_clock_that_is_set_towards_the_chains_time_before_they_have_agreed_is_believed_at_once() {
+    for wrong in [DECADE, -DECADE] {
         assert_eq!(errors_under(2, [(0, wrong, -DAY), (3, 0, -DAY)]), [wrong, 0]);
     }
+}
+
+#[test]
+fn after_an_outage_a_jump_ahead_is_believed_only_once_it_has_lasted_two_minutes() {
+    let looks = [(0, 0, -40), (3, DAY, -40), (122, DAY, -30), (123, DAY, -30)];
+    assert_eq!(errors_under(2, looks), [0, 0, 0, DAY]);
+}
+
+/// A known issue. No reading tells this from such a jump.
+#[test]
+#[should_panic(expected = "left: [-7200, -7200, 0]")]
+fn a_slow_clock_that_is_set_by_hand_after_an_outage_is_believed_at_once() {
+    assert_eq!(errors_under(2, [(0, -7_200, -DAY), (3, 0, -DAY), (123, 0, -DAY)]), [-7_200, 0, 0]);
 }
 
 #[test]

@@ -60,9 +60,29 @@ fn one_that_wakes_from_a_long_pause_signs_nothing_until_sixty_percent_has_answer
     cluster.run_for(10_000);
     assert!(cluster.validators[0].ledger().tip().slot > head, "it has not caught up");
     assert_eq!((cluster.signed, cluster.validators[0].lifecycle.phase()), (0, Phase::CatchingUp));
+    assert!(cluster.validators[0].lifecycle.is_serving(), "it refuses its clients meanwhile");
     cluster.is_lost = |_, _, _| false;
     cluster.run_for(3_000);
     assert!(cluster.signed > 0 && cluster.validators[0].is_voting());
+}
+
+/// A known issue. Votes get round a broken link in certificates, and the answers that it waits for do not.
+#[test]
+#[should_panic(expected = "the chain stands after a pause of 15000 ms")]
+fn one_that_wakes_helps_a_chain_that_needs_it_though_one_of_its_links_is_broken() {
+    for pause in [400, 15_000] {
+        let mut cluster = Cluster::among(&[25, 25, 25, 24, 1], 0, &[]);
+        cluster.first_blocks();
+        let sleeper = cluster.validators.remove(0);
+        cluster.run_for(pause);
+        cluster.validators.insert(0, sleeper);
+        cluster.is_lost = |from, to, _| from > 2 || to > 2 || (from != 1 && to != 1);
+        cluster.run_for(5_000);
+        let height = cluster.validators[1].ledger().tip().height;
+        cluster.run_for(20_000);
+        let has_moved = cluster.validators[1].ledger().tip().height > height;
+        assert!(has_moved, "the chain stands after a pause of {pause} ms");
+    }
 }
 
 #[test]
