@@ -5,7 +5,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use anyhow::{Context, Result};
-use futures_util::future::join_all;
+use futures_util::future::{join, join_all};
 use tidewater_chain::{Header, Manifest};
 use tidewater_client::{Client, Endpoint, Epochs, Error, Fault, Timing, within};
 use tidewater_ledger::{Ledger, OpeningError};
@@ -27,7 +27,7 @@ pub(crate) fn leap(ledger: &mut Ledger, epochs: &Arc<Epochs>, sources: &[Endpoin
     let attempts = async {
         let client = Client::with_epochs(epochs.clone(), sources.to_vec());
         loop {
-            let offer = latest(epochs, sources).await;
+            let offer = latest(&client, epochs, sources).await;
             check_rival(epochs)?;
             let Some(manifest) = offer else {
                 tracing::warn!("no source has a certified snapshot yet");
@@ -50,8 +50,8 @@ pub(crate) fn leap(ledger: &mut Ledger, epochs: &Arc<Epochs>, sources: &[Endpoin
 }
 
 /// An old snapshot has a good certificate too, so every source gets its chance. Those that have answered are asked again meanwhile,
-/// for what they offered may be gone by the time that a silent one has had it.
-async fn latest(epochs: &Epochs, sources: &[Endpoint]) -> Option<Manifest> {
+/// for what they offered may be gone by the time that a silent one has had it. No offer counts without the `client`'s lease.
+async fn latest(client: &Client, epochs: &Epochs, sources: &[Endpoint]) -> Option<Manifest> {
     let ask = async |source: &Endpoint| {
         let offered = within(Timing::of(epochs.chain()).request, offer(epochs, source)).await;
         offered.inspect_err(|fault| tracing::warn!(%source, "this source {fault}")).ok()
@@ -64,10 +64,15 @@ async fn latest(epochs: &Epochs, sources: &[Endpoint]) -> Option<Manifest> {
             renew((source, offer)).await;
         }
     };
-    tokio::select! {
-        _ = join_all(sources.iter().zip(&offers).map(renew)) => {}
-        _ = join_all(sources.iter().zip(&offers).map(keep_fresh)) => {}
-    }
+    let leased = async {
+        // The first survey runs beside the asking, but only a lease that holds after every answer counts.
+        let _ = join(join_all(sources.iter().zip(&offers).map(renew)), client.lease()).await;
+        client.lease().await.ok()
+    };
+    let _lease = tokio::select! {
+        lease = leased => lease,
+        _ = join_all(sources.iter().zip(&offers).map(keep_fresh)) => None,
+    }?;
     let offers = offers.into_iter().filter_map(Cell::into_inner);
     // A slow source may have shown that a quick one's signers had retired.
     let chain = epochs.chain();

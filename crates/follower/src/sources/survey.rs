@@ -1,24 +1,32 @@
-//! A source with retired keys would hide their retirement, and be the quickest to answer. So at the start, and after a long time
-//! without a proof from anyone, all are asked for their epochs before one is believed.
+//! A source with retired keys would hide their retirement, and be the quickest to answer. So no proof is believed without a
+//! [lease](Client::lease), and after a long time without a good proof it takes a new one.
 
 use std::sync::Arc;
 
-use tidewater_client::{Client, Moment};
+use tidewater_client::{Client, Error, Fault, Moment};
 use tokio::sync::Mutex;
 use tokio::time::sleep;
 
-use super::Sources;
+use super::{Source, Sources};
 
 pub(super) struct Survey {
     /// Asks the sources.
     client: Client,
-    /// When a source last had a proof to show.
-    last_heard: Mutex<Option<Moment>>,
+    /// When a proof last checked out, or all were asked for want of one.
+    confirmed_at: Mutex<Moment>,
 }
 
 impl Survey {
     pub(super) fn new(client: Client) -> Self {
-        Self { client, last_heard: Mutex::default() }
+        Self { client, confirmed_at: Moment::now().into() }
+    }
+
+    /// A source has proven a height.
+    pub(super) fn on_proof(&self) {
+        // A survey that holds the lock decides by itself.
+        if let Ok(mut confirmed_at) = self.confirmed_at.try_lock() {
+            *confirmed_at = Moment::now();
+        }
     }
 }
 
@@ -28,14 +36,28 @@ impl Sources {
         &self.survey.client
     }
 
-    /// Comes before a source's proof is believed. While proofs keep coming, those of the honest sources tell of every change.
-    pub(super) async fn refresh_epochs(&self) {
-        let mut last_heard = self.survey.last_heard.lock().await;
-        let is_stale = last_heard.is_none_or(|it| it.elapsed() > self.timing.request);
-        if !is_stale || self.all.len() == 1 || self.survey.client.sync_epochs().await.is_ok() {
-            *last_heard = Some(Moment::now());
-        }
+    /// Comes after an answer of `source`, and before that is believed. If it fails, the answer is worthless.
+    pub(super) async fn await_lease(&self, source: &Source) -> Result<(), Fault> {
+        let Survey { client, confirmed_at } = &self.survey;
+        let leased = async {
+            let mut confirmed_at = confirmed_at.lock().await;
+            if confirmed_at.elapsed() > self.timing.request {
+                client.sync_epochs().await?;
+                *confirmed_at = Moment::now();
+            }
+            drop(confirmed_at);
+            client.lease().await.map(drop)
+        };
+        leased.await.map_err(|error| fault_of(source, error))
     }
+}
+
+/// What a survey that has failed holds against `source`.
+fn fault_of(source: &Source, error: Error) -> Fault {
+    let (Error::Unanswered(faults), name) = (error, source.endpoint.to_string()) else {
+        return Fault::TimedOut;
+    };
+    faults.into_iter().find(|it| it.0 == name).map_or(Fault::TimedOut, |it| it.1)
 }
 
 /// A committee whose end is announced is believed only while the sources keep saying that it has not come.

@@ -73,9 +73,10 @@ async fn advance(
     height: Height,
     proof: &FinalityProof,
 ) -> Result<(), Fault> {
-    sources.refresh_epochs().await;
     within(sources.timing.request, sources.epochs.cover(&source.endpoint, proof)).await?;
+    sources.await_lease(source).await?;
     let reached = Stretches::reached(proof, height, &sources.verifier)?;
+    sources.survey.on_proof();
     sources.epochs.on_final(reached.height);
     if sources.verifier.check_not_retired(reached.slot).is_ok() {
         sources.chain().on_final(&reached);

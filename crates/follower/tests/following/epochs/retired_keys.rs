@@ -308,6 +308,32 @@ async fn a_follower_that_was_down_across_a_retirement_takes_no_block_from_quicke
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 1)]
+async fn a_follower_takes_no_snapshot_of_retired_keys_though_the_honest_sources_fail_at_first() {
+    for status in [429, 502] {
+        let (mut stage, fork) = forked();
+        let sources = beside_refusers(&stage, &fork, status, 4).await;
+        let config = Config { sources, from_snapshot: true, ..stage.config(&[]).await };
+        stage.follower = Some(Follower::start(config).unwrap());
+        let height = stage.status_when("it has begun", |_| true).await.height;
+        assert_eq!(height, stage.world.height(), "after HTTP {status}");
+    }
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 1)]
+async fn a_follower_takes_no_block_while_no_source_answers_its_survey() {
+    let ((mut stage, fork, _), refusals) = (replayed(), Arc::new(AtomicUsize::new(usize::MAX)));
+    let sources =
+        vec![fork.world.serve(Conduct::Evasive).await, refusing(&stage, 502, refusals.clone()).await];
+    stage.follower = Some(Follower::start(Config { sources, ..stage.config(&[]).await }).unwrap());
+    let is_decided = |it: &Status| it.height > 0 || fork.world.statuses_asked.load(SeqCst) > 12;
+    assert_eq!(stage.status_when("its survey fails", is_decided).await.height, 0);
+    refusals.store(0, SeqCst);
+    stage.status_when("it has the chain", |it| it.height == stage.world.height()).await;
+    stage.follow(&[Conduct::Honest]).await;
+    stage.assert_true().await;
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 1)]
 async fn a_follower_stores_no_block_of_retired_keys_that_is_no_ancestor_of_a_later_committees() {
     let (mut stage, _, _) = replayed();
     let forger = Conduct::Altering(|world, block| {
