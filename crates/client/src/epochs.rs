@@ -31,6 +31,8 @@ const SLOTS_PER_BLOCK: Height = 2;
 pub struct Epochs {
     chain: Arc<Chain>,
     trusted: Option<Hash>,
+    /// Whether the trusted epoch may be yet to begin.
+    is_trust_early: bool,
     memory: Option<Memory>,
     /// The latest epoch that the memory has been given.
     saved: AtomicU32,
@@ -51,6 +53,7 @@ impl Epochs {
         Self {
             chain,
             trusted: None,
+            is_trust_early: false,
             memory: None,
             saved,
             is_memory_writable,
@@ -65,6 +68,11 @@ impl Epochs {
     /// forge no later height. No answer is given until some node, or a file, has supplied those changes.
     pub fn trusting(self, hash: Option<Hash>) -> Self {
         Self { trusted: hash, ..self }
+    }
+
+    /// The same for an epoch that may be yet to begin, so that [`Self::proven_begun`] tells whether it has.
+    pub fn settled_on(self, hash: Hash) -> Self {
+        Self { trusted: Some(hash), is_trust_early: true, ..self }
     }
 
     // Off by default. It lets blocks be read through a stall between the announcement of a retirement and its boundary. It is off
@@ -130,7 +138,8 @@ impl Epochs {
         self.memory.as_ref()
     }
 
-    fn proven_begun(&self) -> EpochNumber {
+    /// The latest epoch that a height has been proven in.
+    pub fn proven_begun(&self) -> EpochNumber {
         self.chain.epoch_at_height(self.begun_at.load(Relaxed)).number
     }
 
@@ -165,7 +174,8 @@ impl Epochs {
     pub fn least_height(&self) -> Height {
         let latest = self.chain.latest_epoch().number;
         let announcer = self.chain.epoch(latest.saturating_sub(1).into());
-        let trusted = self.trusted_epoch().and_then(|number| self.chain.epoch(number.into()));
+        let trusted =
+            self.trusted_epoch().filter(|_| !self.is_trust_early).and_then(|it| self.chain.epoch(it.into()));
         let heights = announcer.into_iter().chain(trusted).map(|epoch| epoch.first_height);
         heights.fold(self.begun_at.load(Relaxed), Height::max)
     }

@@ -8,11 +8,11 @@ use std::time::Duration;
 
 use anyhow::{Result, bail, ensure};
 use tidewater_chain::{Chain, EpochNumber, Hash, Outside, Recovered, Restriction, Restrictions};
-use tidewater_client::Timing;
 use tidewater_validator::Halt;
 
+use crate::Config;
 use crate::keepsakes::Keepsakes;
-use crate::{Config, sources};
+use crate::sources::{self, Asking};
 
 const MISLED: &str = "Retired keys may have misled it: move all out of the data folder";
 
@@ -60,13 +60,11 @@ impl Bearings {
         let is_empty = tidewater_store::chain_id(&config.data_dir).is_none()
             || tidewater_store::has_empty_log(&config.data_dir);
         self.is_absence_long = absence >= self.chain.long_absence();
-        let is_quick = absence < delay && !is_empty;
-        let patience =
-            if is_quick { self.chain.slot_time() } else { Timing::of(&self.chain).objection_wait() };
-        self.conflict = self.ask(config, self.begun, patience)?;
+        let asking = if absence < delay && !is_empty { Asking::Brief } else { Asking::Thorough };
+        self.conflict = self.ask(config, self.begun, asking)?;
         // A rival of a change that our folder has must not hide the later ones.
-        self.is_conflict_open = self.conflict.is_some()
-            && self.ask(config, self.chain.latest_epoch().number, patience)?.is_some();
+        self.is_conflict_open =
+            self.conflict.is_some() && self.ask(config, self.chain.latest_epoch().number, asking)?.is_some();
         Ok(())
     }
 
@@ -94,9 +92,9 @@ impl Bearings {
     }
 
     /// Asks what has followed the `settled` epoch. If the sources are not believed, it says why.
-    fn ask(&mut self, config: &Config, settled: EpochNumber, patience: Duration) -> Result<Option<String>> {
+    fn ask(&mut self, config: &Config, settled: EpochNumber, asking: Asking) -> Result<Option<String>> {
         let nodes = config.endpoints()?;
-        let survey = sources::survey((&self.chain, settled), config.trusted_hash, &nodes, patience);
+        let survey = sources::survey((&self.chain, settled), config.trusted_hash, &nodes, asking);
         let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build()?;
         // The caller may be inside a runtime of its own.
         let answer = std::thread::scope(|scope| scope.spawn(|| runtime.block_on(survey)).join());

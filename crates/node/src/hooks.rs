@@ -1,6 +1,7 @@
 //! Where a test bench plugs in.
 
 use std::sync::Arc;
+use std::time::Duration;
 
 use tidewater_chain::{Chain, Signer, UnixMs};
 use tidewater_net::Wire;
@@ -24,6 +25,8 @@ pub struct Hooks {
     pub archive: Option<WrapArchive>,
     /// Stands in for the wall clock.
     pub wall_clock: Option<fn() -> UnixMs>,
+    /// Stands in for the state machine's clock, which goes on in a suspend.
+    pub uptime: Option<fn() -> Duration>,
     /// Sees every note. It runs on the core thread, so it must not block.
     pub notes: Option<WatchNotes>,
     /// Sees every job of the workers, on the thread that is about to do it.

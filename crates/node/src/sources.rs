@@ -10,7 +10,7 @@ use futures_util::future::join_all;
 use tidewater_chain::{Chain, EpochError, EpochNumber, Hash, ProposalError, Slot, ValidatorId, VoteKey};
 use tidewater_client::{Client, Endpoint, Epochs, Error, Fault, Timing, within};
 use tidewater_validator::{Halt, rivalry};
-use tokio::time::{sleep, timeout};
+use tokio::time::sleep;
 
 use crate::Config;
 
@@ -106,9 +106,8 @@ impl Sources {
             return Ok(());
         }
         let chain = self.epochs.chain();
-        let (settled, patience) =
-            (self.settled.max(chain.epoch_at(tip).number), Timing::of(chain).objection_wait());
-        let (theirs, begun) = survey((chain, settled), self.trusted, &self.nodes, patience).await;
+        let settled = self.settled.max(chain.epoch_at(tip).number);
+        let (theirs, begun) = survey((chain, settled), self.trusted, &self.nodes, Asking::Thorough).await;
         let rival = theirs.rival().map(|it| (it.change.epoch, it.change.hash(&chain.id())));
         if let Some(halt) = rival.and_then(|(number, hash)| rivalry(&theirs, number, hash)) {
             return Err(halt);
@@ -141,13 +140,22 @@ impl Sources {
     }
 }
 
+/// How hard the sources are asked.
+#[derive(Clone, Copy)]
+pub(crate) enum Asking {
+    /// As for a client's [lease](Client::lease).
+    Thorough,
+    /// Once, with a slot for the answer. That is enough only after an absence too short for a change to take effect in.
+    Brief,
+}
+
 /// What the `nodes` prove to follow our `settled` epoch, and the latest epoch that any proves to have begun. It waits for each, for
 /// any one can prove the rest to be behind. The chain is a new one, since ours must not take a change that another then contradicts.
 pub(crate) async fn survey(
     (ours, settled): (&Chain, EpochNumber),
     trusted: Option<Hash>,
     nodes: &[Endpoint],
-    patience: Duration,
+    asking: Asking,
 ) -> (Arc<Chain>, EpochNumber) {
     let theirs = Arc::new(ours.at_genesis());
     for epoch in ours.epochs().take(settled as usize + 1) {
@@ -155,24 +163,25 @@ pub(crate) async fn survey(
     }
     let unreached = trusted.filter(|&hash| theirs.epochs().all(|it| it.hash != hash));
     let epochs =
-        Arc::new(Epochs::new(theirs.clone()).trusting(unreached.or(Some(theirs.latest_epoch().hash))));
-    let answers = join_all(nodes.iter().map(|source| begun_at(&epochs, source.clone(), patience))).await;
-    (theirs, answers.into_iter().flatten().max().unwrap_or(0))
+        Arc::new(Epochs::new(theirs.clone()).settled_on(unreached.unwrap_or(theirs.latest_epoch().hash)));
+    match asking {
+        _ if nodes.is_empty() => {}
+        // A validator goes on without a lease, for after a restart of all its sources are down too. A rival is in the chain.
+        Asking::Thorough => drop(Client::with_epochs(epochs.clone(), nodes.to_vec()).sync_epochs().await),
+        Asking::Brief => drop(join_all(nodes.iter().map(|source| ask_once(&epochs, source))).await),
+    }
+    let announcer = theirs.latest_epoch().number.saturating_sub(1);
+    (theirs, epochs.proven_begun().max(announcer))
 }
 
-/// Gives `epochs` those that `source` has, and returns the latest that it proves to have begun. Each step has this `patience`.
-async fn begun_at(epochs: &Arc<Epochs>, source: Endpoint, patience: Duration) -> Option<EpochNumber> {
-    let (chain, client) = (epochs.chain(), Client::with_epochs(epochs.clone(), vec![source.clone()]));
-    let height = timeout(patience, source.status()).await.ok()?.ok()?.height;
-    // One that answers may have many changes to send.
-    timeout(patience * 8, client.sync_epochs()).await.ok()?.ok()?;
-    let announcer = chain.latest_epoch().number.saturating_sub(1);
-    if chain.epoch_at_height(height).number > announcer
-        && let Ok(Ok(Some(proof))) = timeout(patience, client.proof(height)).await
-    {
-        return Some(chain.epoch_at(proof.header.slot).number.max(announcer));
+async fn ask_once(epochs: &Epochs, source: &Endpoint) -> Result<(), Fault> {
+    let chain = epochs.chain();
+    let status = within(chain.slot_time(), source.status()).await?;
+    if status.chain_id != chain.id() {
+        return Err(Fault::OtherChain(status.chain_id));
     }
-    Some(announcer)
+    // One that answers may have many changes to send.
+    within(chain.slot_time() * 8, epochs.on_status(source, &status)).await
 }
 
 #[tokio::test]
@@ -206,3 +215,6 @@ async fn a_later_protocol_from_a_source_stops_a_validator_unless_retired_keys_pr
     assert!(error.to_string().contains("upgrade this program"), "{error}");
     assert_eq!(sources.halt_for(&error).await, None);
 }
+
+#[cfg(test)]
+mod tests;

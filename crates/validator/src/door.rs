@@ -43,6 +43,8 @@ pub(crate) struct Door {
     /// The epoch that had begun when all that is held was last judged.
     begun: EpochNumber,
     survey: Survey,
+    /// When the last sign came that the chain goes on.
+    news_at: Time,
     /// Good certificates that have not passed. A true block keeps its own once it is tied.
     waiting: BTreeMap<BlockId, Finality>,
     /// What each peer has last shown us. An honest one shows only what has passed its own door.
@@ -57,7 +59,7 @@ impl Door {
     pub(crate) fn new(has_sources: bool) -> Self {
         let (waiting, words, open_questions) = Default::default();
         let survey = if has_sources { Survey::DoneAt(Time::ZERO) } else { Survey::NoSources };
-        Self { begun: 0, survey, waiting, words, open_questions, poll: None }
+        Self { begun: 0, survey, news_at: Time::ZERO, waiting, words, open_questions, poll: None }
     }
 
     /// Gives the epoch that had begun before, if another has now.
@@ -71,7 +73,9 @@ impl Door {
 
     /// To be called with each sign that the chain has gone beyond a ledger that has stood since `tip_since`.
     pub(crate) fn on_news(&mut self, cx: &mut Context, tip_since: Time) {
-        if matches!(self.survey, Survey::DoneAt(at) if cx.now >= at.max(tip_since) + cx.chain.long_absence())
+        // A block that had passed before a pause moves the ledger after it, and says nothing of the time between.
+        let in_touch_at = tip_since.min(std::mem::replace(&mut self.news_at, cx.now));
+        if matches!(self.survey, Survey::DoneAt(at) if cx.now >= at.max(in_touch_at) + cx.chain.long_absence())
         {
             self.survey = Survey::Awaited;
             cx.effects.note(Note::OutOfTouch);

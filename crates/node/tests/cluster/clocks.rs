@@ -1,10 +1,12 @@
-//! A wall clock that jumps under a running validator.
+//! A clock that jumps under a running validator.
 
 use std::sync::atomic::{AtomicU64, Ordering::SeqCst};
+use std::time::Duration;
 
 use tidewater_api::FinalBlock;
 use tidewater_chain::Parameters;
 use tidewater_node::{Hooks, wall_clock_ms};
+use tidewater_validator::Note;
 
 use crate::harness::Cluster;
 
@@ -41,4 +43,23 @@ async fn nor_does_it_after_a_restart_unless_its_operator_says_that_it_is_right()
         let time = block.proof.header.time;
         assert_eq!(time.leader_ms > wall_clock_ms() + DECADE_MS / 2, is_vouched_for, "{time:?}");
     }
+}
+
+#[tokio::test]
+async fn a_validator_that_wakes_from_a_suspend_asks_its_sources_before_it_takes_a_block() {
+    static SUSPENDED_S: AtomicU64 = AtomicU64::new(0);
+    static SURVEYS: AtomicU64 = AtomicU64::new(0);
+    let mut cluster = Cluster::new(5);
+    (1..5).for_each(|id| cluster.start(id));
+    cluster.wait_for(1, |status| status.healthy && status.height > 1).await;
+    cluster.configs[0].sources = vec![cluster.node(1).api_address().to_string()];
+    let uptime = || tidewater_server::uptime() + Duration::from_secs(SUSPENDED_S.load(SeqCst));
+    let notes = |note: &Note| _ = SURVEYS.fetch_add(matches!(note, Note::OutOfTouch).into(), SeqCst);
+    cluster.start_with(0, Hooks { uptime: Some(uptime), notes: Some(Box::new(notes)), ..Hooks::default() });
+    let before = cluster.wait_for(0, |status| status.healthy && status.height > 1).await.height;
+    assert_eq!(SURVEYS.load(SeqCst), 0);
+
+    SUSPENDED_S.store(3_600, SeqCst);
+    let asks = cluster.wait_for(0, |status| SURVEYS.load(SeqCst) > 0 || status.height > before + 50).await;
+    assert_eq!(SURVEYS.load(SeqCst), 1, "it has gone on to height {}", asks.height);
 }
