@@ -7,6 +7,7 @@ use anyhow::{Context, Result};
 use tidewater_archive::{self as archive, Answer, Archivist, Outlook, Output, Question, Setup, Stock};
 use tidewater_chain::{BlockId, Header, Height, Priority, Recipients, ValidatorId};
 use tidewater_ledger::FairQueue;
+use tidewater_server::PATIENCE;
 use tidewater_store::Room;
 use tidewater_validator::{Event, Message, Time};
 use tokio::sync::oneshot;
@@ -45,6 +46,8 @@ pub(super) struct Archiver {
     outlook: parking_lot::Mutex<Outlook>,
     stock: parking_lot::Mutex<Stock>,
     room: parking_lot::Mutex<Option<Room>>,
+    /// When the thread last took from its queues. It does so every second, unless its disk hangs.
+    turned_at: parking_lot::Mutex<Instant>,
 }
 
 impl Archiver {
@@ -56,7 +59,7 @@ impl Archiver {
             errand: None,
         };
         let (outlook, stock, room) = Default::default();
-        Self { queues: Mailbox::new(queues), outlook, stock, room }
+        Self { queues: Mailbox::new(queues), outlook, stock, room, turned_at: Instant::now().into() }
     }
 
     /// Queues peers' messages, and returns how many found no room.
@@ -67,8 +70,23 @@ impl Archiver {
         self.queues.put(push)
     }
 
+    /// Gives `None` as soon as the thread has been held up for [`PATIENCE`].
+    pub(super) async fn ask(&self, question: Question) -> Option<Answer> {
+        let held_up = async {
+            let time_left = || PATIENCE.checked_sub(self.turned_at.lock().elapsed());
+            while let Some(left) = time_left() {
+                tokio::time::sleep(left).await;
+            }
+        };
+        tokio::select! {
+            biased;
+            () = held_up => None,
+            answer = async { self.queue(question).await } => Some(answer.unwrap_or(Answer::Busy)),
+        }
+    }
+
     /// If there is no room, the answer never comes.
-    pub(super) fn ask(&self, question: Question) -> oneshot::Receiver<Answer> {
+    fn queue(&self, question: Question) -> oneshot::Receiver<Answer> {
         let (reply, answer) = oneshot::channel();
         self.queues
             .put(|it| it.questions.extend((it.questions.len() < MAX_QUESTIONS).then_some((question, reply))));
@@ -128,6 +146,7 @@ impl Archiver {
             if !self.queues.take_until(deadline, take) {
                 return Ok(());
             }
+            *self.turned_at.lock() = Instant::now();
             let now = || Time::ZERO + started.elapsed();
             for (from, message) in &messages {
                 worker.archivist.on_message(now(), &mut worker.disk, (*from, message), &mut worker.out);

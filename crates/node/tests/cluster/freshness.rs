@@ -10,7 +10,7 @@ use crate::harness::{Cluster, Reply};
 use crate::health::with_one_that;
 
 /// A busy machine may outlast the node's wait.
-async fn get_patiently(cluster: &Cluster, id: usize, path: &str) -> Reply {
+pub(crate) async fn get_patiently(cluster: &Cluster, id: usize, path: &str) -> Reply {
     for _ in 0..240 {
         let reply = cluster.get(id, path).await;
         if reply.0.status() != 503 {

@@ -32,6 +32,8 @@ use crate::vigil::{LOOK_INTERVAL, uptime};
 
 /// Fewer than the threads that read the archive, so that readers of whole blocks cannot hold up every other read.
 pub(crate) const MAX_BLOCK_READS: usize = 2;
+/// A node that is further than this behind at a boundary passes later blocks on.
+const NEAR_BOUNDARY_SLOTS: u32 = 2;
 
 /// All that the API may read and do.
 pub struct Service {
@@ -166,8 +168,10 @@ impl Service {
     /// Whether it is far behind or its disk hangs, and the block at `height` may be among those that it knows to be final elsewhere.
     pub(crate) async fn may_pass_on(&self, height: Height) -> bool {
         let (tip, known) = (self.height(), self.backend.highest_final().await);
-        (self.reading.has_stopped() || known > tip + self.chain.span(NEAR_TIP_SLOTS))
-            && (tip + 1..=known).contains(&height)
+        // No block follows a boundary until the disk has synced it.
+        let is_at_boundary = self.chain.epoch_at_height(tip + 1).first_height == tip + 1 && tip > 0;
+        let near = self.chain.span(if is_at_boundary { NEAR_BOUNDARY_SLOTS } else { NEAR_TIP_SLOTS });
+        (self.reading.has_stopped() || known > tip + near) && (tip + 1..=known).contains(&height)
     }
 
     /// To be called before that block is given.

@@ -37,7 +37,7 @@ use crate::Forged;
 use crate::consensus::{Arriving, Consensus};
 use crate::context::Context;
 use crate::peers::Peers;
-use crate::policy::blocks::{KEPT_SLOTS, RECENT_SLOTS};
+use crate::policy::blocks::{BEHIND_SLOTS, KEPT_SLOTS, RECENT_SLOTS};
 
 /// What the other components need to know.
 #[derive(Debug)]
@@ -198,9 +198,11 @@ impl Blocks {
         self.receiver.assembler().footprint() + self.executor.footprint() + self.resolver.footprint()
     }
 
-    /// See [`Executor::is_behind`].
+    /// See [`Executor::is_behind`]. What is executed in an epoch is of no use to clients until the log has the end of the one before.
     pub(crate) fn is_behind(&self, cx: &Context, votor: &Votor) -> bool {
-        self.executor.is_behind(cx, votor)
+        let is_held_up = !cx.effects.is_end_synced()
+            && votor.finalized().slot >= votor.first_slot() + cx.rules().span(BEHIND_SLOTS);
+        is_held_up || self.executor.is_behind(cx, votor)
     }
 
     /// Whether we have executed none of the latest final blocks.

@@ -1,0 +1,73 @@
+//! What clients get from a validator whose syncs never return.
+
+use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering::SeqCst};
+
+use tidewater_api::FinalBlock;
+use tidewater_chain::{Approval, ApprovalTally, Change, Parameter, Parameters, ValidatorKeys};
+use tidewater_node::Hooks;
+use tidewater_validator::{Command, Event, Machine, Time, Validator};
+
+use crate::freshness::get_patiently;
+use crate::harness::Cluster;
+
+/// A validator that hears of no sync while the switch is on.
+struct Unsynced(Validator, Arc<AtomicBool>);
+
+impl Machine for Unsynced {
+    fn handle(&mut self, now: Time, event: Event, out: &mut Vec<Command>) {
+        if !(self.1.load(SeqCst) && matches!(event, Event::Synced(_))) {
+            self.0.handle(now, event, out);
+        }
+    }
+
+    fn deadline(&self) -> Time {
+        self.0.deadline()
+    }
+
+    fn validator(&self) -> &Validator {
+        &self.0
+    }
+}
+
+async fn enact_a_change(cluster: &Cluster) {
+    let chain = &cluster.test.chain;
+    let proposal = cluster.test.propose(vec![Change::Set(Parameter::Protocol(2))]);
+    let approve = |id| Approval::new(&chain.id(), &proposal, &ValidatorKeys::from_seed(&[id; 32]));
+    let approved =
+        ApprovalTally::new(chain, &proposal, &Vec::from_iter((0..5).map(approve))).unwrap().approved;
+    let body = serde_json::to_vec(&approved.unwrap()).unwrap();
+    while cluster.send(1, "POST", "/v1/proposals", body.clone()).await.0.status() != 202 {
+        cluster.wait_for(1, |status| status.healthy).await;
+    }
+}
+
+#[tokio::test]
+async fn one_whose_disk_hangs_at_a_boundary_stops_serving_and_passes_later_blocks_on() {
+    let mut cluster = Cluster::with(5, Parameters { replay_window: 8, ..Parameters::default() });
+    let hangs = Arc::<AtomicBool>::default();
+    let switch = hangs.clone();
+    let wrap = move |validator, _, _| Box::new(Unsynced(validator, switch)) as Box<dyn Machine>;
+    cluster.start_with(0, Hooks { machine: Some(Box::new(wrap)), ..Hooks::default() });
+    (1..5).for_each(|id| cluster.start(id));
+    for id in 0..2 {
+        cluster.wait_for(id, |status| status.healthy && status.height > 1).await;
+    }
+    hangs.store(true, SeqCst);
+    enact_a_change(&cluster).await;
+
+    let later = cluster.wait_for(1, |status| status.epoch == 1).await.height + 1;
+    let path = format!("/v1/blocks/{later}");
+    let near = cluster.wait_for(1, |status| status.height > later + 12).await.finalized_slot;
+    cluster.wait_for(0, |status| status.finalized_slot >= near).await;
+    assert_eq!(get_patiently(&cluster, 0, &path).await.0.status(), 200, "it denies a final block");
+
+    let far = cluster.wait_for(1, |status| status.height > later + 150).await.finalized_slot;
+    let ours = cluster.wait_for(0, |status| status.finalized_slot >= far).await;
+    assert!(ours.height < later && !ours.serving, "it serves at height {}, far behind", ours.height);
+    let block: FinalBlock = get_patiently(&cluster, 0, &path).await.json();
+    assert_eq!(block.proof.header.height, later);
+
+    hangs.store(false, SeqCst);
+    cluster.wait_for(0, |status| status.healthy && status.height > later + 150).await;
+}
