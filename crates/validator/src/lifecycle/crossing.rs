@@ -74,7 +74,8 @@ impl Lifecycle {
         self.is_member = committee.contains(cx.me);
         if let Some(last_receipt) = self.stopped_before_the_end(cx) {
             self.life = Life::Joined { first_slot, last_receipt: Some(last_receipt) };
-            (self.complete_from, self.hearsay, self.is_yet_to_begin) = (first_slot, None, true);
+            (self.complete_from, self.is_yet_to_begin) = (first_slot, true);
+            self.end_hearsay(cx);
         }
         let (fence, is_anchored) = match &self.life {
             Life::Rejoining(rejoin) => (rejoin.log_fence(), rejoin.has_confirmed_log()),

@@ -63,22 +63,52 @@ impl Hearsay {
         }
     }
 
-    /// Whether we have every epoch that has been named, or the few who name others have had their time to prove them.
+    /// Whether we have every epoch that has been named, or the few who name others have had their time to prove them. Those must
+    /// keep their seats, so that they can still be asked.
     pub(super) fn is_agreed(&self, cx: &Context) -> bool {
         let latest = cx.chain.latest_epoch();
         let stake = self.dissent(cx).map(|(peer, _)| latest.committee.stake(peer)).sum();
         let has_lapsed = self
             .waiting
             .is_some_and(|(epoch, since)| epoch == latest.number && cx.now >= since + TIME_FOR_A_PROOF);
+        let is_seated = |(peer, _)| {
+            let [first, last] =
+                [&self.committee, &latest.committee].map(|it| it.entry(peer).map(|it| it.link_key));
+            last.is_some() && first.is_none_or(|key| last == Some(key))
+        };
         self.dissent(cx).next().is_none()
-            || (has_lapsed && !latest.committee.reaches(stake, quorum::SOME_HONEST))
+            || (has_lapsed
+                && !latest.committee.reaches(stake, quorum::SOME_HONEST)
+                && self.dissent(cx).all(is_seated))
     }
 
-    /// The peers who name an epoch that we lack, each with its number. The genesis has no rival.
+    /// The objections that are still unproven, to be kept once we go on.
+    pub(super) fn into_objections(self, cx: &Context) -> Vec<Objection> {
+        self.objections(cx).collect()
+    }
+
+    fn objections(&self, cx: &Context) -> impl Iterator<Item = Objection> {
+        let claims = self.claims.answers().map(|(peer, &(epoch, hash))| Objection { peer, epoch, hash });
+        claims.filter(|it| it.stands(cx))
+    }
+
+    /// The peers who name an epoch that we lack, each with its number.
     pub(super) fn dissent(&self, cx: &Context) -> impl Iterator<Item = (ValidatorId, EpochNumber)> {
-        self.claims.answers().filter_map(|(peer, &(epoch, hash))| {
-            let is_other = cx.chain.epoch(epoch.into()).is_none_or(|ours| ours.hash != hash);
-            (is_other && epoch > 0).then_some((peer, epoch))
-        })
+        self.objections(cx).map(|it| (it.peer, it.epoch))
+    }
+}
+
+/// The latest epoch that a peer has named.
+#[derive(Debug, Clone, Copy)]
+pub(super) struct Objection {
+    pub(super) peer: ValidatorId,
+    pub(super) epoch: EpochNumber,
+    hash: Hash,
+}
+
+impl Objection {
+    /// Whether we lack that epoch. The genesis has no rival.
+    pub(super) fn stands(&self, cx: &Context) -> bool {
+        self.epoch > 0 && cx.chain.epoch(self.epoch.into()).is_none_or(|ours| ours.hash != self.hash)
     }
 }

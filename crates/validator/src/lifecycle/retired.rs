@@ -63,6 +63,17 @@ impl Lifecycle {
 
     /// The peers who are to prove the epoch that they have named, each with its number.
     pub(crate) fn dissenters(&self, cx: &Context) -> Vec<(ValidatorId, EpochNumber)> {
-        self.hearsay.iter().filter(|_| self.hearing.is_none()).flat_map(|it| it.dissent(cx)).collect()
+        let late = self.objections.iter().filter(|it| it.stands(cx)).map(|it| (it.peer, it.epoch));
+        self.hearsay
+            .iter()
+            .filter(|_| self.hearing.is_none())
+            .flat_map(|it| it.dissent(cx))
+            .chain(late)
+            .collect()
+    }
+
+    /// To be called as we join.
+    pub(super) fn end_hearsay(&mut self, cx: &Context) {
+        self.objections.extend(self.hearsay.take().into_iter().flat_map(|it| it.into_objections(cx)));
     }
 }

@@ -98,7 +98,13 @@ fn a_member_that_names_false_epochs_keeps_no_replacement_machine_out() {
         }
         let ours = &cluster.validators[0];
         assert!(!ours.lifecycle.is_halted() && ours.is_voting(), "epoch {named}");
+        let is_still_asked = ours.lifecycle.dissenters(&ours.cx) == [(4, named)];
+        assert_eq!(is_still_asked, named > 0, "a late proof would not be heard");
     }
+}
+
+fn is_proof(message: &Message) -> bool {
+    matches!(message, Message::Epoch(EpochMessage::Part { .. } | EpochMessage::End(_)))
 }
 
 /// The small member's history parts from the others' after so many changes, and each has so many in all.
@@ -112,9 +118,6 @@ fn a_replacement_machine_stops_if_one_small_member_proves_another_history() {
         cluster.restart(4, rival.test.chain.clone(), Recovered::default());
         cluster.replace_machine_of_first();
         // The others are the first to prove theirs, and that member is never shown it.
-        fn is_proof(message: &Message) -> bool {
-            matches!(message, Message::Epoch(EpochMessage::Part { .. } | EpochMessage::End(_)))
-        }
         cluster.is_lost = |from, to, it| (from == 4 || to == 4) && is_proof(it);
         cluster.run_for(6_000);
         let first = &cluster.validators[0];
@@ -123,4 +126,18 @@ fn a_replacement_machine_stops_if_one_small_member_proves_another_history() {
         cluster.run_for(5_000);
         assert!(cluster.validators[0].lifecycle.is_halted(), "{shared}, {ours}, {theirs}");
     }
+}
+
+/// A known issue. Until its proof comes, the small member cannot be told from a liar.
+#[test]
+#[should_panic(expected = "it serves a history that is disputed")]
+fn a_replacement_machine_serves_nothing_while_a_true_objection_is_unproven() {
+    let stakes = [20, 20, 20, 20, 1];
+    let (mut cluster, honest) = (Cluster::among(&stakes, 0, &[]), Cluster::among(&stakes, 1, &[]));
+    cluster.restart(4, honest.test.chain.clone(), Recovered::default());
+    cluster.replace_machine_of_first();
+    cluster.is_lost = |from, to, it| (from == 4 || to == 4) && is_proof(it);
+    cluster.run_for(35_000);
+    assert!(!cluster.validators[0].lifecycle.dissenters(&cluster.validators[0].cx).is_empty());
+    assert!(!cluster.validators[0].lifecycle.is_serving(), "it serves a history that is disputed");
 }
