@@ -213,8 +213,13 @@ export class Chain {
 
   /** @internal The same chain, with no epoch change known. */
   atGenesis(): Chain {
+    return this.before(1);
+  }
+
+  /** @internal The same chain, with only the epochs before that one. */
+  before(epoch: number): Chain {
     const chain = new Chain(this.genesis, this.id);
-    chain.#epochs = this.#epochs.slice(0, 1);
+    chain.#epochs = this.#epochs.slice(0, epoch);
     return chain;
   }
 

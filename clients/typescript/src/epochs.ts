@@ -65,6 +65,8 @@ function epochFrom(chain: Chain, proof: EpochChangeProof, isTrusted: boolean): E
   const { epoch: number, boundary_height, approved } = proof.change;
   const [before, id] = [chain.epochs[number - 1], hashOf(chain, proof.change)];
   ensure(before, "Gap", `the change to epoch ${number} follows no known epoch; add the earlier changes first`);
+  // Ours may be the forged one, and so must have no say in whether this one is proven.
+  if ((chain.epochs[number]?.hash ?? id) !== id) return epochFrom(chain.before(number), proof, isTrusted);
   checkAnnouncement(chain, proof, id, isTrusted);
   const coming = applyProposal(chain, before, approved.proposal, id);
   if (!isTrusted) checkApprovals(chain, approved, before.committee, coming.committee);

@@ -16,25 +16,25 @@ const first = new Chain({ ...vectors.genesis, protocol: 2 });
 export const fresh = (): Chain => first.atGenesis();
 
 /** The proof of an empty block, early in the latest epoch. */
-function earlyBlock(chain: Chain, register = ZERO) {
+function earlyBlock(chain: Chain, register = ZERO, later = 0) {
   const { number, firstHeight } = chain.epochs.at(-1)!;
-  const place = { slot: number * 1e10 + 1, height: firstHeight || 1 };
+  const place = { slot: number * 1e10 + 1 + later, height: (firstHeight || 1) + later };
   const header: Header = { ...vectors.blocks[0].header, ...place, transfers: 0, root: ZERO, register };
   return { header, descendants: [], finality: fastFinal(chain, chain.blockId(header)) };
 }
 
-/** Two with another `stake` are rivals. Each sets the `settings` too. */
-export function afterChanges(count: number, stake = 50, settings: Proposal["changes"] = []): Chain {
+/** Two with another `stake` are rivals. Each sets the `settings` too, and is announced so many blocks `later`. */
+export function afterChanges(count: number, stake = 50, settings: Proposal["changes"] = [], later = 0): Chain {
   const chain = fresh();
   for (let epoch = 1; epoch <= count; epoch++) {
     const before = chain.epochs.at(-1)!;
     const changes = [{ set_stake: { member: 0, stake: stake + epoch } }, ...settings];
-    const proposal = { previous: before.hash, expires: before.firstHeight + 9, changes };
+    const proposal = { previous: before.hash, expires: before.firstHeight + 9 + later, changes };
     const approval = chain.message("approval", Hash.bytes(hash(chain.message("proposal", Proposal.bytes(proposal)))));
     const signed = signAs(everyone(chain, 0), approval);
-    const boundary_height = boundaryAfter(chain, before, before.firstHeight || 1);
+    const boundary_height = boundaryAfter(chain, before, (before.firstHeight || 1) + later);
     const change = { epoch, boundary_height, approved: { proposal, present: signed, coming: signed } };
-    extendChain(chain, { change, block: { reconfiguration: earlyBlock(chain, hashOf(chain, change)) } });
+    extendChain(chain, { change, block: { reconfiguration: earlyBlock(chain, hashOf(chain, change), later) } });
   }
   return chain;
 }

@@ -4,7 +4,7 @@ import assert from "node:assert/strict";
 import { text } from "node:stream/consumers";
 import { test, type TestContext } from "node:test";
 import { setTimeout as sleep } from "node:timers/promises";
-import { Client, readEpochs, Unanswered, type Chain } from "../src/index.js";
+import { Client, extendChain, readEpochs, Unanswered, type Chain } from "../src/index.js";
 import { writeRequest } from "../src/request.js";
 import { afterChanges, fresh, serving } from "./changes.js";
 import { openPage, serve, TIMEOUT } from "./harness.js";
@@ -190,3 +190,8 @@ for (const [name, start] of Object.entries({
     assert.deepEqual(found, [0, 2]);
   });
 }
+
+test("a change that is announced beyond a known change's boundary is its rival", () => {
+  const late = afterChanges(1, 77, [], 50_000).epochs[1]!.proof;
+  assert.throws(() => extendChain(afterChanges(2), late), /Rival/);
+});

@@ -5,6 +5,7 @@ use crate::{Aggregate, Chain, Epoch, SignedSlice, Transfer, Verifier, Vote, Vote
 /// A [`Verifier`] for which a given epoch is the present one. It knows of no ties but those in the proofs.
 pub struct AsOf<'a> {
     verifier: &'a dyn Verifier,
+    chain: &'a Chain,
     present: &'a Epoch,
 }
 
@@ -16,18 +17,23 @@ impl<'a> AsOf<'a> {
 
     /// Every known change has taken effect, so what passes needs no renewal.
     pub fn latest(verifier: &'a dyn Verifier) -> Self {
-        Self { verifier, present: verifier.chain().latest_epoch() }
+        Self::within(verifier, verifier.chain())
+    }
+
+    /// The same for one who knows only `chain`, which has the first of the verifier's epochs.
+    pub(crate) fn within(verifier: &'a dyn Verifier, chain: &'a Chain) -> Self {
+        Self { verifier, chain, present: chain.latest_epoch() }
     }
 
     /// Nobody has retired, so retired keys pass. That is for a block which something else ties to the present.
     pub fn genesis(verifier: &'a dyn Verifier) -> Self {
-        Self { verifier, present: verifier.chain().epoch_at(0) }
+        Self { present: verifier.chain().epoch_at(0), ..Self::latest(verifier) }
     }
 }
 
 impl Verifier for AsOf<'_> {
     fn chain(&self) -> &Chain {
-        self.verifier.chain()
+        self.chain
     }
 
     fn present(&self) -> &Epoch {

@@ -534,6 +534,12 @@ impl Chain {
         let EpochChange { epoch: number, boundary_height, ref approved, .. } = proof.change;
         let before =
             number.checked_sub(1).and_then(|it| self.epoch(it.into())).ok_or(EpochError::Gap(number))?;
+        if self.epoch(number.into()).is_some_and(|known| known.hash != proof.change.hash(&self.id())) {
+            // Ours may be the forged one, and so must have no say in whether this one is proven.
+            let shared = self.at_genesis();
+            self.epochs().take(number as usize).try_for_each(|it| shared.add_epoch(it.clone()).map(drop))?;
+            return shared.epoch_from(proof, &crate::AsOf::within(verifier, &shared), is_trusted);
+        }
         let hash = proof.check_block(verifier, is_trusted)?;
         let preview = match is_trusted {
             true => approved.proposal.apply(self, before)?,

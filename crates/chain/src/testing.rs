@@ -153,7 +153,7 @@ impl TestChain {
         history: &HistoryPeaks,
     ) -> EpochChangeProof {
         // A chain that makes changes stands for a node's.
-        self.chain.retirement.sees_boundaries.store(true, std::sync::atomic::Ordering::Relaxed);
+        judge_as_a_node(&self.chain);
         let change =
             EpochChange::new(&self.chain, epoch_of(header.slot) as u32, header.height, approved, history);
         let header = Header { slices: 1, register: change.hash(&self.chain.id()), ..header };
@@ -173,6 +173,11 @@ impl TestChain {
         self.chain.extend(proof).expect("the proof is sound");
         self.chain.latest_epoch()
     }
+}
+
+/// Has `chain` count a change as begun only once it is told of the boundary.
+pub fn judge_as_a_node(chain: &Chain) {
+    chain.retirement.sees_boundaries.store(true, std::sync::atomic::Ordering::Relaxed);
 }
 
 /// Proves the block at `height` by its path, if a root of `chain` covers it. The `headers` begin at height 1.

@@ -124,5 +124,6 @@ impl Cluster {
 }
 
 fn verifier_on(chain: &Arc<Chain>, has_real_signatures: bool) -> Arc<dyn Verifier> {
+    tidewater_chain::testing::judge_as_a_node(chain);
     if has_real_signatures { chain.clone() } else { Arc::new(StandInVerifier(chain.clone())) }
 }

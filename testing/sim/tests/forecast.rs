@@ -372,7 +372,9 @@ fn transfers_that_are_about_to_expire_do_not_swamp_the_slower_half() {
     let faults = vec![Timed { at_s: 3.0, outside: false, fault }];
     let scenario = Scenario { faults, rate: 1500.0, drain_seconds: 1.0, ..long_stall(0.0) };
     let skipped = leaders_skipped(as_written(1..=4, scenario));
-    assert!(skipped.iter().all(|&it| it <= 5), "far worse than is known: {skipped:?} leaders in a row");
+    // In the last seed two more leaders resign, though they are not starved.
+    let is_as_known = skipped.iter().zip([3, 3, 3, 5]).all(|(&it, most)| it <= most);
+    assert!(is_as_known, "far worse than is known: {skipped:?} leaders in a row");
     assert_missed_only_under(&[3], &skipped, |&it| it < 2);
 }
 

@@ -532,3 +532,14 @@ fn an_epochs_rules_turn_time_into_whole_slots_and_back() {
     assert_eq!([149, 150, 60_000].map(|span| rules.slots_in(ms(span))), [0, 1, 400]);
     assert_eq!([400, u64::MAX].map(|slots| rules.time_of(slots)), [ms(60_000), ms(u64::MAX)]);
 }
+
+/// Retired keys can end their epoch at any height.
+#[test]
+fn a_change_that_is_announced_beyond_a_known_changes_boundary_is_its_rival() {
+    let other = TEST.approve(TEST.propose(vec![Change::Set(Parameter::Protocol(2))]));
+    let late = TEST.announce(other, 5_000, ENDS[0] + 100);
+    for epochs in [2, 3] {
+        assert_eq!(knowing(epochs).extend(late.clone()), Err(EpochError::Rival(1)));
+    }
+    assert_eq!(knowing(1).extend(late), Ok(true));
+}
