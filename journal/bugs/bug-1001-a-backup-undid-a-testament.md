@@ -19,6 +19,8 @@ A survivor restored a backup that it had made in the stall, and voted again in t
 
 **What is left.** A backup that is restored after a reboot, and then confirmed, still undoes a testament, as it undoes votes (L5). A folder that 0.4.0 closed is safe from its backups only once this release has opened it.
 
+Damage to the log could then lose or undo a restriction, which is [bug 1140](bug-1140-damage-brought-a-testament-back.md).
+
 **The cost** is one sync of the log for each such command, in place of a file's two.
 
 **The tests** are in `crates/cli/tests/program/committee/restrictions.rs` and `crates/store/tests/store/restrictions.rs`.

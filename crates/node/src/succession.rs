@@ -139,6 +139,12 @@ impl Stopped {
             testaments.contains(&own),
             "this validator's own testament is not among them, so it would be no member"
         );
+        let (boundary, height) = (succession.proof.change.boundary_height, self.store.archive.height());
+        ensure!(
+            boundary >= height,
+            "the succession would go on after height {boundary}, but this log is final up to {height}, so its testament is stale. \
+             Tell all survivors not to take it. Then run `tidewater testament --revoke`, and give a new one"
+        );
         self.chain.extend_on_trust(succession.proof.clone())?;
         self.log_epochs()?;
         Ok(self.store.log.sync()?)

@@ -70,12 +70,6 @@ impl Live {
         }
     }
 
-    /// Takes in damage that may hide a pledge. Only a later fence makes up for it, and none makes up for a withdrawal.
-    pub(crate) fn note_hole(&mut self) {
-        self.fence = None;
-        self.restrictions.intents.iter_mut().for_each(Vec::clear);
-    }
-
     /// Notes which file the entry at `at` needs, if it is a block's.
     pub(crate) fn note_reach(&mut self, segments: &Segments, at: Position, entry: &Entry) {
         if let Entry::Block { header, parts } = entry {

@@ -1,6 +1,6 @@
 //! Reads what a validator has signed, and since when its log is complete, from a checkpoint or the genesis on.
 
-use tidewater_chain::{Chain, Header};
+use tidewater_chain::{Chain, Header, Restrictions};
 
 use crate::checkpoint::Checkpoints;
 use crate::copies::Copies;
@@ -11,11 +11,14 @@ use crate::heights::Row;
 use crate::live::Live;
 use crate::scan::{Found, scan};
 use crate::segments::Position;
+use crate::spare_restrictions::Stored;
 
 /// What the log holds beyond its final chain, and what must be written again for that to last.
 pub(crate) struct Pledges {
     pub(crate) live: Live,
     pub(crate) copies: Copies,
+    /// By the log and its spare together, unless damage to both may hide one. `live` has those that the log shows.
+    pub(crate) restrictions: Option<Restrictions>,
     /// An earlier start has left a tail unjudged.
     pub(crate) has_old_tail: bool,
     pub(crate) is_fence_in_old_tail: bool,
@@ -25,6 +28,7 @@ pub(crate) struct Pledges {
 pub(crate) struct Settled<'a> {
     pub(crate) chain: &'a Chain,
     pub(crate) frames: &'a Frames,
+    pub(crate) spare: &'a Stored,
     pub(crate) tip: Header,
     pub(crate) synced: Position,
     pub(crate) end: Position,
@@ -41,6 +45,12 @@ impl Settled<'_> {
         live.prune(self.tip.slot);
         let (mut fence_at, mut has_old_tail, mut is_fence_in_old_tail) = (None, false, false);
         let mut copies = Copies::new(self.synced);
+        // A checkpoint that is later than the spare has all of it.
+        let (mut restrictions, known_to) = match self.spare {
+            Stored::Sound(spare) if spare.end >= start => (spare.restrictions.clone(), spare.end),
+            _ => (live.restrictions.clone(), start),
+        };
+        let mut has_hole = false;
         scan(self.frames, start, self.end, |found| {
             copies.note(&found, &live);
             match found {
@@ -51,6 +61,11 @@ impl Settled<'_> {
                     if let Entry::Fence(_) = entry {
                         (fence_at, is_fence_in_old_tail) = (Some(at), false);
                     }
+                    if let Entry::Restriction(restriction) = &entry
+                        && at >= known_to
+                    {
+                        restrictions.note(restriction.clone());
+                    }
                     live.note_reach(&self.frames.segments, at, &entry);
                     live.note(self.chain, self.tip.slot, at, entry);
                 }
@@ -59,7 +74,8 @@ impl Settled<'_> {
                         position,
                         "the log is damaged, and cannot vouch for what was signed before"
                     );
-                    live.note_hole();
+                    // Only a later fence makes up for it.
+                    (live.fence, has_hole) = (None, true);
                 }
                 Found::Resumption(begins) => {
                     has_old_tail = true;
@@ -70,7 +86,13 @@ impl Settled<'_> {
         })?;
         live.forget_repeated_pledges();
         live.fence = live.fence.filter(|_| !copies.may_hide_loss());
-        Ok(Pledges { live, copies, has_old_tail, is_fence_in_old_tail })
+        let lacks_spare = match self.spare {
+            Stored::Sound(_) => false,
+            Stored::Missing => restrictions != Restrictions::default(),
+            Stored::Damaged => true,
+        };
+        let restrictions = (!has_hole || !lacks_spare).then_some(restrictions);
+        Ok(Pledges { live, copies, restrictions, has_old_tail, is_fence_in_old_tail })
     }
 
     /// The checkpoint behind `found` may lack a fence only because an earlier start could not read the log. So this reads the

@@ -49,10 +49,11 @@ pub(crate) struct Export {
 impl Export {
     pub(crate) fn run(self, out: Output) -> Result<()> {
         let epochs_file = self.proof.as_ref().map(|it| it.with_added_extension("epochs"));
-        for file in self.proof.iter().chain(&epochs_file).chain([&self.file]) {
+        for file in self.proof.iter().chain([&self.file]) {
             ensure!(!file.exists(), "{} exists already; name another file", quote(file));
         }
         ensure!(self.proof.as_ref() != Some(&self.file), "the proof needs a file of its own");
+        ensure!(epochs_file.as_ref() != Some(&self.file), "the proof's epochs need a file of their own");
         let spinner = spinner("Reading the data folder");
         let (folder, genesis, accounts) = self.sources()?;
         ensure!(tidewater_store::chain_id(&folder).is_some(), "{} is no data folder", quote(&folder));
@@ -83,6 +84,11 @@ impl Export {
                 let begun = chain.epochs().skip(1).take(epoch_of(tip.slot) as usize);
                 let changes = Vec::from_iter(begun.filter_map(|it| it.proof.as_deref()));
                 if !changes.is_empty() {
+                    // A job that knows only of the proof leaves the last run's behind.
+                    if std::fs::read(epochs_file).is_ok_and(|it| it.starts_with(&chain.epochs_file_of([]))) {
+                        std::fs::remove_file(epochs_file)
+                            .with_context(|| format!("cannot replace {}", quote(epochs_file)))?;
+                    }
                     let bytes = chain.epochs_file_of(changes);
                     files::create_with(epochs_file, |file| file.write_all(&bytes))?;
                     made.push(epochs_file);

@@ -1,7 +1,7 @@
 //! A testament, an intent and a dispute restrict a key, and no backup undoes them.
 
 use serde_json::json;
-use tidewater_chain::Record;
+use tidewater_chain::{Record, Restriction};
 use tidewater_node::{Config, Stopped};
 
 use super::succession::STAKES;
@@ -80,6 +80,22 @@ fn a_survivor_whose_fence_lies_beyond_the_boundary_votes_in_the_succession() {
     drop(store);
     (0..2).for_each(|id| drop(chain.folder.ok(&Chain::on(id, &format!("testament {id}.testament")))));
     chain.succeed();
+}
+
+#[test]
+fn a_survivor_takes_no_succession_below_its_own_last_final_block() {
+    let mut chain = Chain::stalled();
+    (0..2).for_each(|id| drop(chain.folder.ok(&Chain::on(id, &format!("testament {id}.testament")))));
+    chain.folder.ok(&Chain::on(0, "testament --revoke"));
+    let hash = chain.folder.json(&Chain::on(1, "succeed 0.testament 1.testament"))["hash"].clone();
+    chain.start(0..1);
+    chain.start(2..4);
+    chain.goes_on();
+    chain.kill(0..1);
+    let stale = serde_json::from_str(&chain.folder.read("0.testament")).unwrap();
+    chain.stopped(0).store.log.restrict(Restriction::Testaments(vec![stale])).unwrap();
+    let take = format!("succeed 0.testament 1.testament --hash {}", hash.as_str().unwrap());
+    chain.folder.fails(&Chain::on(0, &take), &["its testament is stale"]);
 }
 
 #[test]

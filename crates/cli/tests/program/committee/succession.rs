@@ -344,6 +344,27 @@ fn in_a_stall_during_a_change_no_epoch_is_closed_and_an_exports_proof_can_be_che
     chain.goes_on();
 }
 
+#[test]
+fn an_export_replaces_the_epochs_that_an_earlier_one_left_behind_and_no_other_file() {
+    let mut chain = Chain::prepare_with(&STAKES, 0, "--replay-window 64");
+    chain.launch();
+    chain.propose("--stake v0=31", chain.all());
+    chain.enact();
+    chain.votes_in(1, chain.all());
+    chain.goes_on();
+    chain.kill(chain.all());
+    let export = Chain::on(0, "export out.csv --proof proof.json");
+    for _ in 0..2 {
+        chain.folder.ok(&export);
+        chain.folder.ok("verify proof.json --kind block --epochs proof.json.epochs");
+        chain.each(0..1, "rm out.csv proof.json");
+    }
+    std::fs::write(chain.folder.path("proof.json.epochs"), "notes").unwrap();
+    chain.folder.fails(&export, &["proof.json.epochs"]);
+    assert_eq!(chain.folder.read("proof.json.epochs"), "notes");
+    assert!(!chain.folder.path("proof.json").exists());
+}
+
 mod known_issues {
     use super::*;
 
