@@ -7,7 +7,7 @@
 **Cause.** Only a run that found a journal [looked for such payments](bug-448-restored-was-ignored.md). But a run with none cannot tell that it is the first.
 
 **Fix.** Every run looks, while lines with references are left. The finder proposed that for ids over a minute old, which leaves that minute. In the first period a run reads only the blocks since its id was made.
-One equal payment raises no question in a run with no journal: the very transfer that it would sign in the first period. That is another payout's, begun with it, for a payment by hand since then expires later.
+At first it passed over the very transfer that it would sign in the first period, which was [wrong](bug-1132-a-hand-payment-with-the-first-expiry.md).
 
 **Cost.** The first run of a file with references reads the blocks since the dry run, and needs a link that keeps up with the chain. `--restored no` spares that. On an idle chain 20,000 such lines took 0.94 to 1.08 s, against 0.91 to 1.11. We have not timed it on a full one. A line with no reference still cannot be told from another payment.
 

@@ -129,7 +129,6 @@ impl Payout {
             new_plan(&client, order).await?
         };
         self.check_options(&plan, names_payout)?;
-        let is_resumed = Journal::may_exist(&self.journal);
         let journal = match names_payout && !self.dry_run {
             true => Journal::open(&self.journal, plan, &rows),
             false => Journal::read(&self.journal, plan, rows.len()),
@@ -146,7 +145,6 @@ impl Payout {
         };
         let run = Run {
             has_references,
-            is_resumed,
             bar: progress("Paying", rows.len() as u64),
             searched: searched.into(),
             journal: journal.into(),

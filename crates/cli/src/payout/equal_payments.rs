@@ -109,12 +109,9 @@ impl Run {
         let (state, begun) = (self.journal.borrow().states()[place], self.journal.borrow().begun());
         let expires = receipt.transfer.payment.last_height();
         // Two payouts of 0.2.0 that have signed the very same transfer each know it by its mark, and need no question.
-        // Nor does a payout that began together with this one: a payment by hand since then expires later.
-        let is_shared = self.restored.is_none()
-            && match self.plan.began_without_id() {
-                true => [State::Signed(expires), State::Expired(expires)].contains(&state),
-                false => !self.is_resumed && receipt.transfer.payment.expires == self.plan.first_expiry,
-            };
+        let is_shared = self.plan.began_without_id()
+            && self.restored.is_none()
+            && [State::Signed(expires), State::Expired(expires)].contains(&state);
         let advice = match mark {
             Mark::Own => return Ok(true),
             _ if receipt.block.header.height <= begun => return Ok(false),

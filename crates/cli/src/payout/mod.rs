@@ -69,8 +69,6 @@ struct Run {
     restored: Option<Restored>,
     /// Whether rows with references were left to this run. Its user may have paid those by hand since the id was made.
     has_references: bool,
-    /// Whether this run has found a journal. One that has not may still follow another.
-    is_resumed: bool,
     /// Their word that no other payout has made the very transfers that this one would.
     claims_unmarked: bool,
     /// Whether such a transfer has been counted.

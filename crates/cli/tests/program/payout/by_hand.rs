@@ -79,6 +79,20 @@ fn a_payout_without_its_journal_stops_at_a_line_that_was_paid_by_hand() {
     assert_eq!(rent.paid(), 1);
 }
 
+/// It may as well be the line of another payout, which began with this one.
+#[test]
+fn a_payout_without_its_journal_stops_at_an_equal_payment_that_has_its_own_first_expiry() {
+    let (rent, to) = (Rent::with(256, ""), account_key(101).address());
+    rent.chain.folder.write("rent.csv", format!("{to},{AMOUNT},rent\n"));
+    rent.command("j", &rent.api);
+    let expires = rent.id.get().unwrap().split('-').nth(1).unwrap();
+    let sign =
+        format!("sign --key shop.key --to {to} --amount {AMOUNT} --reference rent --expires {expires}");
+    assert!(rent.deliver(&format!("{}\n", rent.chain.folder.ok(&sign))));
+    rent.pay("j", 3, "paid in another way");
+    assert_eq!((&*rent.outcome(), rent.paid()), ("undecided", 1));
+}
+
 #[test]
 fn a_payment_by_hand_is_counted_though_an_earlier_run_has_searched_past_it() {
     let rent = Rent::with_reference();

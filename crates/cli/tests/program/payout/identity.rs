@@ -131,7 +131,9 @@ fn two_payouts_that_make_the_same_transfer_each_pay_their_own() {
     let folder = &rent.chain.folder;
     // The second time, each has lost its journal, and must find its own transfer beside the other's.
     let [first, second] = ["first", "second"].map(|turn| {
-        let start = |id| folder.spawn(&Rent::unnamed(&format!("{turn}{id} --id {id}"), &rent.api), "log");
+        let start = |id| {
+            folder.spawn(&Rent::unnamed(&format!("{turn}{id} --id {id} --restored no"), &rent.api), "log")
+        };
         for mut run in ids.each_ref().map(start) {
             assert!(run.0.wait().unwrap().success(), "{}", folder.read("log"));
         }
