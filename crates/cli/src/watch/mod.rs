@@ -43,7 +43,7 @@ pub(crate) struct Watch {
     /// Where to record how far it has come. If the file exists, it goes on from there
     #[arg(long, value_name = "FILE")]
     cursor: Option<PathBuf>,
-    /// Where to begin if no cursor has been saved: a block's height, or HEIGHT.INDEX [default: just before it was first started]
+    /// Where to begin if no cursor has been saved: a block's height, or HEIGHT.INDEX [default: the next block after its first start]
     #[arg(long, value_name = "POSITION")]
     from: Option<Position>,
     /// Post the payments here, each message again and again until it gets a status of 2xx

@@ -202,6 +202,32 @@ fn a_first_watch_delivers_what_is_paid_before_any_follower_answers_though_it_is_
 }
 
 #[test]
+fn a_first_watch_that_has_to_wait_delivers_nothing_from_before_its_start() {
+    let (folder, port) = (Folder::new(), free_ports(2));
+    let (_devnet, _) = folder.devnet(1, port);
+    let (shop, follower) = (folder.account("shop"), format!("127.0.0.1:{}", port + 1));
+    folder.write("shops.csv", &shop);
+    let pay = |amount| {
+        folder.ok(&format!("transfer --key alice.key --to {shop} --amount {amount} --api 127.0.0.1:{port}"))
+    };
+    eventually("the follower serves", || folder.run(&format!("status --api {follower}")).status.success());
+    let is_up = Arc::new(AtomicBool::new(false));
+    let answers = is_up.clone();
+    let late = proxy(&follower, move |_| (!answers.load(SeqCst)).then(|| (502, String::new())));
+    pay(555);
+    // A follower may trail, and the start is then in doubt by as much.
+    std::thread::sleep(std::time::Duration::from_secs(5));
+    let mut watch = folder.command(&format!("watch shops.csv --cursor cursor --api {late}"));
+    let _watch = Process(watch.stdout(File::create(folder.path("told")).unwrap()).spawn().unwrap());
+    eventually("it has started", || folder.path("cursor.started").exists());
+    pay(777);
+    std::thread::sleep(std::time::Duration::from_secs(7));
+    is_up.store(true, SeqCst);
+    eventually("it is told", || folder.read("told").contains("777 from"));
+    assert!(!folder.read("told").contains("555 from"), "it has delivered an earlier payment");
+}
+
+#[test]
 fn a_cursor_that_is_ahead_of_the_chain_is_refused() {
     let (folder, port) = (Folder::new(), free_ports(2));
     let (_devnet, _) = folder.devnet(1, port);
