@@ -14,7 +14,6 @@ from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 from typing import Any
 
-from formats import from_json
 from sandbox import Sandbox, fetch, sandbox, wait_for_height, wait_until_healthy
 
 STAKES = [20, 18, 17, 15, 10, 10, 10]
@@ -120,9 +119,7 @@ class Succession:
         return {"payments": self.payments, "believed": believed, "chains": [[{"header": it["proof"]["header"], "transfers": it["transfers"]} for it in chain] for chain in chains]}
 
     def send_again(self, payment: dict[str, Any]) -> None:
-        # As it is signed, with any nonce in its upper bits. Without that it would be another payment.
-        expires = int.from_bytes(from_json(payment["receipt"]["transfer"])[88:96], "little")
-        reference = payment["reference"]
+        reference, expires = payment["reference"], payment["receipt"]["transfer"]["payment"]["expires"]
         self.box.run(f"tidewater sign --key shop.key --to {self.payee} --amount 7 --reference {reference} --expires {expires} > {reference}.again")
         payment["again"] = self.client(f"submit {reference}.again --receipt {reference}.again.json")
 

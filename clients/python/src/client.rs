@@ -66,10 +66,6 @@ impl Connection {
         self.0.with_nonce(payment.0).map(Payment).map_err(failed)
     }
 
-    fn with_nonce_if_allowed(&self, payment: &Payment) -> PyResult<Payment> {
-        self.0.with_nonce_if_allowed(payment.0).map(Payment).map_err(failed)
-    }
-
     fn prepare_order(&self, guardian: &str, account: &str, thaws: bool) -> PyResult<Call> {
         let (client, guardian, account) =
             (self.0.clone(), values::address(guardian)?, values::address(account)?);

@@ -111,10 +111,8 @@ class Devnet(unittest.IsolatedAsyncioTestCase):
             self.assertEqual(len({outcome.id async for _, outcome in self.client.submit_many(transfers)}), 6)
         self.assertEqual((await self.client.balance(self.shop.address)).amount, 12 * 250)
 
-    async def test_equal_orders_and_requests_of_two_clients_are_never_one_payment(self):
+    async def test_equal_requests_of_two_clients_are_never_one_payment(self):
         order, clients = Order(self.shop.address, 250, "customer 7"), [Client(self.chain, STARTED["apis"]) for _ in range(4)]
-        transfers = await asyncio.gather(*(it.sign(self.alice, order) for it in clients))
-        self.assertEqual(len({self.chain.id_of(it.payment) for it in transfers}), 4)
         requests = await asyncio.gather(*(it.request(order) for it in clients))
         receipts = await asyncio.gather(*(self.client.pay_request(self.alice, PaymentRequest(str(it))) for it in requests))
         for request, own in zip(requests, receipts):
@@ -123,9 +121,8 @@ class Devnet(unittest.IsolatedAsyncioTestCase):
 
     async def test_the_receipt_of_another_clients_equal_payment_is_not_taken_for_ours(self):
         order = Order(self.shop.address, 250, "tag")
-        theirs = await Client(self.chain, STARTED["apis"]).sign(self.alice, order, expires=await self.client.expiry())
-        # As `sign` makes it before protocol 3, with a mark and no nonce.
-        ours = self.client._connection.sign_prepared(self.alice._secret, theirs.payment)
+        ours = await self.client.sign(self.alice, order)
+        theirs = await Client(self.chain, STARTED["apis"]).sign(self.alice, order, expires=ours.payment.expires)
         await self.client.submit(theirs)
         with self.assertRaises(Duplicate):
             await self.client.submit(ours)

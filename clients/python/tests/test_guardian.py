@@ -69,6 +69,10 @@ class Devnet(unittest.IsolatedAsyncioTestCase):
         for transfer in transfers * 2:
             await client.submit(Transfer.from_json(transfer.to_json()))
         self.assertEqual((await client.balance(self.shop)).amount, 1400)
+        first = transfers[0].payment
+        self.assertEqual(await client.sign(self.alice, order, expires=first.expires, nonce=first.nonce), transfers[0])
+        with self.assertRaises(TypeError):
+            await client.sign(self.alice, order, nonce=first.nonce)
         chosen = [await client.sign(self.alice, order, expires=500) for _ in range(2)]
         self.assertEqual((chosen[0], chosen[0].payment.nonce), (chosen[1], None))
 

@@ -73,23 +73,29 @@ class Client:
         """
         return await calls.start(self._connection.fee())
 
-    async def sign(self, signer: Key | Signer, order: Order, *, expires: int | None = None) -> Transfer:
+    async def sign(
+        self, signer: Key | Signer, order: Order, *, expires: int | None = None, nonce: int | None = None
+    ) -> Transfer:
         """Signs, and sends nothing. To sign an order twice can pay it twice, whatever its reference.
 
-        If you choose `expires`, it is up to you to keep equal payments apart, for they are one transfer.
+        If you choose `expires`, it is up to you to keep equal payments apart, for they are one transfer. To make an earlier
+        payment again, give its reference, its `expires` and its `nonce`, which is `None` for an order that a `Key` signed.
         """
-        if expires is None:
-            return await self._sign_new(signer, order, await self.expiry())
-        return await self._sign_plainly(signer, _payment(signer, order, expires))
+        if expires is not None:
+            return await self._sign_plainly(signer, _payment(signer, order, expires, nonce))
+        if nonce is not None:
+            raise TypeError("a nonce needs its payment's expires too")
+        return await self._sign_new(signer, order, await self.expiry())
 
     async def _sign_new(self, signer: Key | Signer, order: Order, expiry: int) -> Transfer:
-        """Makes a transfer that differs from every other: by a random reference, or by a nonce beside a chosen one."""
+        """Makes a transfer that differs from every other: by a random reference, a key's mark, or else a nonce."""
         payment = _payment(signer, order, expiry)
         if order.reference is not None:
-            set_apart = self._connection.with_nonce_if_allowed if isinstance(signer, Key) else self._connection.with_nonce
-            payment = set_apart(self._connection.distinct(payment))
+            payment = self._connection.distinct(payment)
         if isinstance(signer, Key):
             return self._connection.sign_prepared(signer._secret, payment)
+        if order.reference is not None:
+            payment = self._connection.with_nonce(payment)
         return await self._sign_plainly(signer, payment)
 
     async def sign_freeze(self, guardian: Key | Signer, account: str) -> Transfer:
@@ -209,9 +215,14 @@ class Client:
         return Watch(self._connection.watch(_listed(addresses), str(start)))
 
 
-def _payment(signer: Key | Signer, order: Order, expires: int) -> Payment:
+def _payment(signer: Key | Signer, order: Order, expires: int, nonce: int | None = None) -> Payment:
     return Payment(
-        sender=signer.address, receiver=order.receiver, amount=order.amount, reference=order.reference, expires=expires
+        sender=signer.address,
+        receiver=order.receiver,
+        amount=order.amount,
+        reference=order.reference,
+        expires=expires,
+        nonce=nonce,
     )
 
 

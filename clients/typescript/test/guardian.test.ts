@@ -38,7 +38,7 @@ test("on a devnet", TIMEOUT, async (context) => {
     assert.ok(transfers.every((it) => it.payment.nonce !== undefined));
     for (const transfer of [...transfers, ...transfers]) await run().submit(JSON.parse(JSON.stringify(transfer)));
     assert.equal((await run().balance(order.receiver)).balance, 1400n);
-    assert.notEqual((await run().sign(alice, order)).payment.nonce, undefined);
+    assert.equal((await run().sign(alice, order)).payment.nonce, undefined);
     assert.equal((await run().sign(alice, { ...order, reference: undefined })).payment.nonce, undefined);
   });
 

@@ -80,17 +80,23 @@ test("before protocol 3, what could share a payment with an equal order or reque
   await assert.rejects(client.payRequest(unasked, uri), { check: "FarExpiry" });
 });
 
-test("under protocol 3, equal orders and requests of separate programs never have one id", async (context) => {
+test("under protocol 3, equal requests, and orders for an outside signer, never have one id", async (context) => {
   const chain = new Chain({ ...known.genesis, protocol: 3 });
   const url = await balancer(context, [() => [200, { chain_id: chain.id, healthy: true, height: 0 }]]);
   const twice = <T>(call: (client: Client) => Promise<T>) =>
     Promise.all([0, 1].map(() => call(new Client(chain.atGenesis(), [url]))));
-  for (const signer of [payer, outside]) {
-    const [one, other] = await twice(async (it) => chain.transferId((await it.sign(signer, order)).payment));
-    assert.notEqual(one, other);
-  }
+  const [one, other] = await twice(async (it) => chain.transferId((await it.sign(outside, order)).payment));
+  assert.notEqual(one, other);
   const requests = (await twice((it) => it.request(order))).map(readRequest);
   assert.notEqual(requests[0]!.nonce, requests[1]!.nonce);
+});
+
+test("an account's order, signed again with its own expires, is the same payment", async (context) => {
+  const chain = new Chain({ ...known.genesis, protocol: 3 });
+  const url = await balancer(context, [() => [200, { chain_id: chain.id, healthy: true, height: 0 }]]);
+  const { payment } = await new Client(chain, [url]).sign(payer, order);
+  const again = chain.sign(payer, { ...order, expires: payment.expires });
+  assert.equal(chain.transferId(again.payment), chain.transferId(payment));
 });
 
 test("more equal orders than there are last heights are refused before they are signed", async (context) => {

@@ -18,11 +18,17 @@ pub(crate) fn fits_beside(nonce: u32, last_height: Height) -> bool {
     nonce < NONCES && last_height >> HEIGHT_BITS == 0
 }
 
+/// The last height in an `expires` as it was signed, which may hold a nonce too. A plain height stays as it is.
+#[inline]
+pub fn last_height_in(expires: u64) -> Height {
+    if expires >= HAS_NONCE { expires % (1 << HEIGHT_BITS) } else { expires }
+}
+
 impl Payment {
     /// The last block height at which it may take effect.
     #[inline]
     pub fn last_height(&self) -> Height {
-        if self.nonce().is_some() { self.expires % (1 << HEIGHT_BITS) } else { self.expires }
+        last_height_in(self.expires)
     }
 
     /// Its nonce. Only [some rules](crate::Rules::allows_nonces) take a payment that has one.

@@ -25,7 +25,7 @@ pub(crate) struct Order {
     pub(crate) amount: Option<TypedAmount>,
     /// Your own label: text of up to 16 bytes, a UUID, or 32 hex digits. It does not prevent a second payment [default: random]
     #[arg(long, value_name = "TEXT", value_parser = parse_reference)]
-    pub(crate) reference: Option<Reference>,
+    reference: Option<Reference>,
 }
 
 impl Order {
@@ -38,8 +38,8 @@ impl Order {
 
 /// Sign a transfer offline, and print it as JSON, for curl or for `tidewater submit`
 ///
-/// Whoever has it can submit it until it expires. Signing again makes a second payment, unless the reference and the
-/// expiry are the same too.
+/// Whoever has it can submit it until it expires. Signing again makes a second payment, unless the reference, the
+/// expiry and any nonce are the same too.
 #[derive(clap::Args)]
 #[command(after_help = "Example:\n  \
     tidewater sign --key alice.key --to $(tidewater address bob.key) --amount 250 --expires 1150 > transfer.json\n\n\
@@ -67,6 +67,9 @@ pub(crate) struct Sign {
     /// too early, but it is not void.
     #[arg(long, value_name = "HEIGHT")]
     expires: NonZeroU64,
+    /// To sign again a payment that has a `nonce`: that number. Without it, this is another payment
+    #[arg(long, value_name = "NUMBER")]
+    nonce: Option<u32>,
     #[command(flatten)]
     genesis: GenesisFile,
     #[command(flatten)]
@@ -79,15 +82,18 @@ impl Sign {
         let (chain_id, amount) =
             (chain.id(), self.order.amount.as_ref().expect("it is required").units(chain.currency())?);
         let (receiver, reference) = self.order.destination()?;
-        let payment_by =
-            |sender| Payment { sender, receiver, amount, reference, expires: self.expires.get() };
+        let payment_by = |sender| {
+            let plain = Payment { sender, receiver, amount, reference, expires: self.expires.get() };
+            (self.nonce.map_or(Some(plain), |nonce| plain.with_nonce(nonce)))
+                .context("--nonce must be below 2^27, and --expires below 2^36 beside it")
+        };
         if let (Some(sender), Some(path)) = (self.from, &self.message) {
-            let payment = payment_by(sender);
+            let payment = payment_by(sender)?;
             files::create(path, &message_to_sign(&chain_id, &payment))?;
             return print(&serde_json::to_string(&payment)?);
         }
         let key = keys::account_key(self.key.as_deref().expect("it is required without --unsigned"))?;
-        print(&serde_json::to_string(&key.sign(&chain_id, payment_by(key.address())))?)
+        print(&serde_json::to_string(&key.sign(&chain_id, payment_by(key.address())?))?)
     }
 }
 

@@ -152,7 +152,7 @@ impl Client {
     /// The receipt of a transfer, however old. `None` if no validator has one. That proves nothing, but is as current as
     /// [`Self::balance`].
     ///
-    /// Validators need the transfer's `expires` to find it in blocks that they no longer hold whole.
+    /// Validators need the transfer's `expires` to find it in blocks that they no longer hold whole. It may hold a nonce.
     pub async fn receipt(&self, id: &TransferId, expires: Option<Height>) -> Result<Option<Receipt>, Error> {
         let look_up = |node: Endpoint| async move {
             let answer = node.transfer(id, expires).await?;

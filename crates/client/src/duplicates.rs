@@ -6,7 +6,7 @@ use rand::distr::{Distribution, StandardUniform};
 use rand::rngs::OsRng;
 use rand::{Rng, TryRngCore};
 use tidewater_api::{Code, Problem};
-use tidewater_chain::{Address, Domain, Height, NONCES, Payment, Receipt, Reference, Transfer, TransferId};
+use tidewater_chain::{Domain, Height, NONCES, Payment, Receipt, Transfer, TransferId};
 
 use crate::{Client, Error};
 
@@ -43,25 +43,6 @@ impl Client {
     pub fn with_nonce(&self, payment: Payment) -> Result<Payment, Error> {
         let too_high = || Error::Invalid(Problem::new(Code::Other, "no nonce fits beside a height of 2^36"));
         payment.with_nonce(self.new_nonce()?).ok_or_else(too_high)
-    }
-
-    /// The same for a key. Before protocol 3 the payment stays as it is, and only the key's mark tells it from an equal one.
-    pub fn with_nonce_if_allowed(&self, payment: Payment) -> Result<Payment, Error> {
-        if self.allows_nonces() { self.with_nonce(payment) } else { Ok(payment) }
-    }
-
-    /// A payment that is no other order's: by a random reference, or else by what `set_apart` adds to the one that is `chosen`.
-    pub(crate) async fn prepare_new(
-        &self,
-        sender: Address,
-        receiver: Address,
-        amount: u64,
-        chosen: Option<Reference>,
-        set_apart: fn(&Self, Payment) -> Result<Payment, Error>,
-    ) -> Result<Payment, Error> {
-        let reference = chosen.unwrap_or_else(|| Reference(fresh()));
-        let payment = self.prepare(sender, receiver, amount, reference).await?;
-        if chosen.is_some() { set_apart(self, payment) } else { Ok(payment) }
     }
 
     pub(crate) fn new_nonce(&self) -> Result<u32, Error> {

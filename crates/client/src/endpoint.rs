@@ -19,7 +19,7 @@ use tidewater_api::{
 };
 use tidewater_chain::{
     Address, BalanceProof, EpochNumber, Excerpt, Hash, Height, Slot, SnapshotCertificate, Transfer,
-    TransferId,
+    TransferId, last_height_in,
 };
 use tokio::sync::OwnedSemaphorePermit;
 use tokio::time::{Instant, timeout};
@@ -227,7 +227,7 @@ impl Endpoint {
 
     /// What has become of a transfer.
     pub async fn transfer(&self, id: &TransferId, expires: Option<Height>) -> Result<TransferStatus, Fault> {
-        let query = expires.map_or_else(String::new, |expires| format!("?expires={expires}"));
+        let query = expires.map_or_else(String::new, |it| format!("?expires={}", last_height_in(it)));
         self.get(&self.with_proof(format!("/v1/transfers/{id}{query}"))).await
     }
 
@@ -238,7 +238,7 @@ impl Endpoint {
         expires: Height,
         from: Height,
     ) -> Result<Lines<Excerpt>, Fault> {
-        let path = format!("/v1/transfers/{id}/excerpts?expires={expires}&from={from}");
+        let path = format!("/v1/transfers/{id}/excerpts?expires={}&from={from}", last_height_in(expires));
         self.open(&path, NDJSON).await.map(Lines::new)
     }
 

@@ -2,6 +2,7 @@
 
 use tidewater_chain::{Address, Chain, Domain, Hash, Payment, Reference, Signature, Transfer, Verifier};
 
+use crate::duplicates::fresh;
 use crate::{Client, Error};
 
 /// Whoever holds an account's key.
@@ -56,8 +57,10 @@ impl Client {
         amount: u64,
         reference: impl Into<Option<Reference>>,
     ) -> Result<Transfer, SignerError> {
-        let payment =
-            self.prepare_new(signer.address(), receiver, amount, reference.into(), Self::with_nonce).await?;
+        let chosen = reference.into();
+        let reference = chosen.unwrap_or_else(|| Reference(fresh()));
+        let payment = self.prepare(signer.address(), receiver, amount, reference).await?;
+        let payment = if chosen.is_some() { self.with_nonce(payment)? } else { payment };
         self.sign_elsewhere(signer, payment).await
     }
 

@@ -30,9 +30,9 @@ impl Client {
     /// "Now" is a proven height. A validator that could inflate it would get a transfer that looks refused today
     /// and takes effect some day. If silent validators have kept that height waiting, the blocks of that wait are added.
     ///
-    /// Each call makes a payment of its own: with no `reference` it gets a random one, and else [a nonce](Self::with_nonce), so
-    /// read its [`Payment::last_height`]. Before protocol 3, another client may make an equal one at the same height, but not with
-    /// this signature, so one of the two gets [`Error::Duplicate`].
+    /// Each call makes a payment of its own, and with no `reference` it gets a random one. Another client may make an equal one at
+    /// the same height, but not with this signature, so one of the two gets [`Error::Duplicate`]. It has no nonce, so that its
+    /// five fields, signed again, are the same payment.
     pub async fn sign(
         &self,
         key: &AccountKey,
@@ -40,9 +40,8 @@ impl Client {
         amount: u64,
         reference: impl Into<Option<Reference>>,
     ) -> Result<Transfer, Error> {
-        let payment =
-            self.prepare_new(key.address(), receiver, amount, reference.into(), Self::with_nonce_if_allowed);
-        Ok(self.sign_prepared(key, payment.await?))
+        let reference = reference.into().unwrap_or_else(|| Reference(fresh()));
+        Ok(self.sign_prepared(key, self.prepare(key.address(), receiver, amount, reference).await?))
     }
 
     /// Signs what [`Self::prepare`] gave, with a [mark](AccountKey::marked) that no other call has.
@@ -50,7 +49,7 @@ impl Client {
         key.marked(&Hash(fresh())).sign(&self.chain().id(), payment)
     }
 
-    /// A payment that is [distinct](Self::distinct). If another order may have its reference, give it [a nonce](Self::with_nonce).
+    /// A payment that is [distinct](Self::distinct). For a key that is elsewhere, give it [a nonce](Self::with_nonce).
     pub async fn prepare(
         &self,
         sender: Address,

@@ -48,9 +48,13 @@ impl Exchange {
     }
 
     fn client(&self) -> Client {
+        self.client_at(&self.standing)
+    }
+
+    fn client_at(&self, api: &str) -> Client {
         let genesis = self.chain.folder.read("genesis.json");
         let chain = tidewater_chain::Chain::from_json(genesis.as_bytes()).unwrap();
-        Client::new(Arc::new(chain), vec![self.standing.parse().unwrap()])
+        Client::new(Arc::new(chain), vec![api.parse().unwrap()])
     }
 
     fn key(&self) -> AccountKey {
@@ -152,7 +156,7 @@ async fn a_lookup_does_not_finish_a_pending_transfer_with_the_receipt_of_an_equa
 
 #[test]
 fn a_run_that_is_stopped_after_a_duplicate_does_not_pay() {
-    let exchange = Exchange::under_protocol_2();
+    let exchange = Exchange::new();
     assert_eq!(exchange.withdraw(["--receipt a.json"]), [0]);
     let (Exchange { chain, customer, .. }, (ask, asked)) = (&exchange, mpsc::channel());
     let (has_sent, go_on) = (AtomicBool::new(false), Arc::new(OnceLock::new()));
@@ -254,8 +258,11 @@ fn equal_requests_of_one_height_are_each_paid_and_neither_by_the_others_receipt(
     folder.fails(&format!("verify s0.json --request {}", requests[1]), &["does NOT pay this request"]);
 }
 
-/// Two clients sign equal orders at one height, and only the first is sent. The second is then looked up by its id.
-async fn look_up_an_unsent_order(exchange: Exchange) {
+/// A known issue. Two clients sign equal orders at one height, and only the first is sent. The second is then looked up by its id.
+#[tokio::test]
+#[should_panic(expected = "an order has another's receipt")]
+async fn a_lookup_by_id_finds_no_equal_orders_receipt() {
+    let exchange = Exchange::new();
     let (clients, key) = ([exchange.client(), exchange.client()], exchange.key());
     let sent = clients[0].sign(&key, exchange.customer, 250, TAG).await.unwrap();
     let unsent = clients[1].sign(&key, exchange.customer, 250, TAG).await.unwrap();
@@ -264,27 +271,45 @@ async fn look_up_an_unsent_order(exchange: Exchange) {
     assert!(found.unwrap().is_none(), "an order has another's receipt");
 }
 
-#[tokio::test]
-async fn a_lookup_by_id_finds_no_equal_orders_receipt() {
-    look_up_an_unsent_order(Exchange::new()).await;
-}
-
-/// A known issue.
-#[tokio::test]
-#[should_panic(expected = "an order has another's receipt")]
-async fn a_lookup_by_id_finds_no_equal_orders_receipt_under_protocol_2() {
-    look_up_an_unsent_order(Exchange::under_protocol_2()).await;
-}
-
 #[test]
-fn equal_transfers_of_runs_on_two_machines_have_ids_of_their_own() {
+fn a_payment_that_is_signed_again_from_its_receipt_is_paid_once() {
     let exchange = Exchange::new();
-    let Exchange { chain: Chain { folder, .. }, standing, customer, .. } = &exchange;
-    let order =
-        format!("transfer --key shop.key --to {customer} --amount 250 --reference 7 --api {standing}");
-    let said = ["a", "b"].map(|it| folder.run(&format!("{order} --receipt {it}.json")));
-    let met = |it: &std::process::Output| String::from_utf8_lossy(&it.stderr).contains("signed again");
-    assert!(!said.iter().any(met) && exchange.paid() == 2, "{said:?}");
+    let Exchange { chain: Chain { folder, .. }, api, customer, .. } = &exchange;
+    let order = format!("--to {customer} --amount 250 --reference 7");
+    let send_again = |name: &str, fields: &[&str]| {
+        let receipt: Value = serde_json::from_str(&folder.read(name)).unwrap();
+        let options = fields.iter().map(|it| format!(" --{it} {}", receipt["transfer"]["payment"][it]));
+        folder.write(
+            "again.json",
+            folder.ok(&format!("sign --key shop.key {order}{}", String::from_iter(options))),
+        );
+        folder.run(&format!("submit again.json --receipt again-{name} --api {api}")).status.code()
+    };
+    assert_eq!(exchange.withdraw(["--receipt order.json"]), [0]);
+    assert_eq!((send_again("order.json", &["expires"]), exchange.paid()), (Some(3), 1));
+
+    let request = folder.ok(&format!("request {order} --api {api}"));
+    folder.ok(&format!("transfer --key shop.key --request {request} --receipt sale.json --api {api}"));
+    assert_eq!((send_again("sale.json", &["expires", "nonce"]), exchange.paid()), (Some(0), 2));
+    folder.fails(&format!("sign --key shop.key {order} --expires 9 --nonce 134217728"), &["below 2^27"]);
+}
+
+#[tokio::test]
+async fn a_lookup_takes_an_expiry_that_holds_a_nonce() {
+    let exchange = Exchange::new();
+    let (client, chain_id) = (exchange.client(), exchange.chain.folder.chain_id());
+    let module = Module(exchange.key(), chain_id);
+    let sent = client.sign_with(&module, exchange.customer, 250, TAG).await.unwrap();
+    let (id, expires) = (sent.id(&chain_id), sent.payment.expires);
+    let height = client.submit(&sent).await.unwrap().block.header.height;
+    let ask = |rest: String| get(&exchange.api, &format!("/v1/transfers/{id}{rest}"));
+    assert!(ask(format!("?expires={expires}")).contains(r#""status":"final""#));
+    let excerpts = |expires| ask(format!("/excerpts?expires={expires}&from={height}"));
+    assert_eq!(excerpts(expires), excerpts(sent.payment.last_height()));
+    // A node of an earlier release takes only the height.
+    let strict =
+        proxy(&exchange.api, move |it| it.contains(&expires.to_string()).then(|| (400, String::new())));
+    assert!(exchange.client_at(&strict).receipt(&id, Some(expires)).await.unwrap().is_some());
 }
 
 #[tokio::test]

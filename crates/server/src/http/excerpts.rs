@@ -6,7 +6,7 @@ use futures_util::StreamExt;
 use futures_util::future::join_all;
 use futures_util::stream::{iter, unfold};
 use tidewater_api::{Code, ExcerptsQuery, NDJSON, Problem, write_line};
-use tidewater_chain::{Excerpt, Hash};
+use tidewater_chain::{Excerpt, Hash, last_height_in};
 use tokio::time::sleep;
 
 use super::failure::Reply;
@@ -26,6 +26,7 @@ pub(super) async fn excerpts(
     Path(id): Path<Hash>,
     Query(ExcerptsQuery { expires, from }): Query<ExcerptsQuery>,
 ) -> Reply<Response> {
+    let expires = last_height_in(expires);
     let (highest, tip) = (from.unwrap_or(expires).min(expires), api.node.height());
     if highest > tip {
         let detail = format!("this validator's final blocks end at height {tip}; a later one may yet come");

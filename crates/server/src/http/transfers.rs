@@ -11,7 +11,7 @@ use axum::{Extension, Json};
 use tidewater_api::{
     BarrierQuery, Code, LookUpQuery, MinHeightQuery, Problem, ProofQuery, SubmitQuery, TransferStatus,
 };
-use tidewater_chain::{Hash, Receipt, Transfer};
+use tidewater_chain::{Hash, Receipt, Transfer, last_height_in};
 use tokio::sync::mpsc;
 use tokio::time::{timeout, timeout_at};
 
@@ -130,6 +130,7 @@ pub(super) async fn look_up(
     Query(form): Query<ProofQuery>,
     Query(since): Query<MinHeightQuery>,
 ) -> Reply<Json<TransferStatus>> {
+    let query = LookUpQuery { expires: query.expires.map(last_height_in) };
     // Once its last height is final, no later block can change the answer.
     let is_doubtful = api.node.needs_barrier(since) && query.expires.is_none_or(|it| it > api.node.height());
     let height = api.node.height();
