@@ -251,7 +251,7 @@ Only 67 of the 240 that came back had voted 22 s later. That was [bug 975](bugs/
 | **seed 4203,** for 40 s among ten million accounts | 11; 34% | **842 / 1,485** | 1,332 | 14; 0; 39 | 278 | 0.65 |
 
 1. **They hold on two seeds of three.** On 4201 the p99 of each second was 1.2 to 2.4 s until two leaders in a row were skipped, and two more lost their windows within ten seconds. It was the machines' first run and their most robbed, and over a quarter of the validators trailed. We did not trace why those four did not resign.
-2. **Open.** The roomy run used blocks of up to 28,365, and had 4201's leaders with none of its trouble. But less was stolen from it, and 4202 did as well with the usual limit. So the default stays.
+2. **Open.** The roomy run used blocks of up to 28,365, and had none of 4201's trouble. But it had other leaders, though we first wrote that they were the same: the limit enters the chain's id, which draws them. It lost no window, so it says nothing of how a backlog drains. Less was stolen from it too, and 4202 did as well with the usual limit. So the default stays, and [forecasts](the-tail-in-forecasts.md) take the question up.
 3. **No.** 215 of the 240 had voted 22 s after the restart, against 67 before the mend, though at a higher load and on other machines. At least one never did before the run ended.
 4. The three seeds are above. **The other two runs were lost by our mistakes.** The launch at 200 ms took 53 s, and the machines' time ran out under its load. The hundred's keeper was a host whose clock was over 100 ms out, so the lab refused to begin.
 
