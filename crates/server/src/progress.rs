@@ -150,7 +150,8 @@ impl Progress {
         self.untied.store(untied, SeqCst);
     }
 
-    pub(crate) fn is_untied(&self) -> bool {
+    /// What [`Self::set_untied`] was last told.
+    pub fn is_untied(&self) -> bool {
         self.untied.load(SeqCst)
     }
 

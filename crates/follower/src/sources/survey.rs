@@ -4,10 +4,11 @@
 use std::sync::Arc;
 
 use tidewater_client::{Client, Error, Fault, Moment};
-use tokio::sync::Mutex;
+use tokio::sync::{Mutex, mpsc};
 use tokio::time::sleep;
 
-use super::{Source, Sources};
+use super::watch::RECONNECT_INTERVAL;
+use super::{News, Source, Sources};
 
 pub(super) struct Survey {
     /// Asks the sources.
@@ -69,5 +70,15 @@ pub(super) async fn await_boundaries(sources: Arc<Sources>) {
         }
         // A proof that is passed on cannot wait for a new one.
         let _ = sources.survey.client.lease().await;
+    }
+}
+
+/// A change that contradicts our blocks may as well be the forgery, so the core acts on it only once all sources have been heard.
+pub(super) async fn confirm_epochs<I: From<News>>(sources: Arc<Sources>, core: mpsc::Sender<I>) {
+    loop {
+        sleep(RECONNECT_INTERVAL).await;
+        if sources.progress.is_untied() && sources.client().lease().await.is_ok() {
+            let _ = core.send(News::Undisputed.into()).await;
+        }
     }
 }

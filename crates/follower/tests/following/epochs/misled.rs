@@ -1,9 +1,12 @@
 //! A follower has stored blocks that retired keys forged, and then hears an honest source.
 
-use tidewater_chain::Height;
+use std::time::Duration;
+
+use tidewater_chain::testing::entry;
+use tidewater_chain::{Change, Height, Member};
 use tidewater_follower::{Config, Follower};
 
-use super::{founded, retire};
+use super::{OUTWEIGHS_FOUNDERS, admit, founded, retire};
 use crate::fake::Conduct;
 use crate::harness::{Stage, eventually};
 
@@ -59,4 +62,46 @@ async fn a_follower_that_has_slept_through_a_retirement_keeps_its_true_blocks() 
     stage.follow(&[Conduct::Honest]).await;
     stage.assert_true().await;
     assert!(!stage.path("data/misled.draft").exists());
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 1)]
+async fn a_forged_change_that_an_honest_source_disputes_costs_a_follower_no_true_block() {
+    let (mut stage, fork) = (founded(), founded());
+    admit(&fork, OUTWEIGHS_FOUNDERS + 1);
+    stage.grow(fork.world.height() + 5);
+    stage.follow(&[Conduct::Honest]).await;
+    stage.caught_up().await;
+    stage.stop();
+    retire(&stage);
+
+    let mut config = stage.config(&[Conduct::Slow(Duration::from_millis(500))]).await;
+    config.sources.push(fork.world.serve(Conduct::Honest).await);
+    let (chain, follower) = (config.chain.clone(), Follower::start(config).unwrap());
+    eventually("it hears both", async || {
+        assert!(!stage.path("data/misled.draft").exists(), "it has condemned true blocks");
+        chain.rival().map(drop)
+    })
+    .await;
+    let _ = follower.stop();
+    assert!(!stage.path("data/misled.draft").exists(), "it has condemned true blocks");
+}
+
+/// A leaver's own validator stops there.
+#[tokio::test(flavor = "multi_thread", worker_threads = 1)]
+async fn forged_blocks_that_end_at_the_true_boundary_are_set_aside_too() {
+    let (mut stage, fork) = (founded(), founded());
+    let [first_height, _] = [&stage, &fork]
+        .map(|it| it.world.reconfigure(Change::Admit(Member { stake: OUTWEIGHS_FOUNDERS, entry: entry(5) })));
+    stage.grow(first_height + 3 - stage.world.height());
+    fork.world.add(vec![fork.world.test.transfer(0, 1, 999, 0, 9)]);
+    fork.grow(first_height - 1 - fork.world.height());
+    let config = Config { sources: vec![fork.world.serve(Conduct::Honest).await], ..stage.config(&[]).await };
+    stage.follower = Some(Follower::start(config).unwrap());
+    stage.status_when("it is misled", |it| it.height == fork.world.height()).await;
+
+    stage.follow(&[Conduct::Honest]).await;
+    eventually("it finds out", async || stage.path("data/misled.draft").is_dir().then_some(())).await;
+    stage.follower.take().unwrap().stop().unwrap_err();
+    stage.follow(&[Conduct::Honest]).await;
+    stage.assert_true().await;
 }
