@@ -193,6 +193,7 @@ A page called *attacked* tells of an attempt to break a design, and is listed af
 - [A crowd of connections](crowds.md): sharing that thread
 - [Lanes, and what the entry validator pays](lanes.md): threads in place of that scheduler, batches that wait only when it is free, and receipts from a part of a block
 - [Seats that nobody can take from a merchant](seats.md): copies, and clients that read nothing
+- [The tail of seconds, in forecasts](the-tail-in-forecasts.md): slow minorities, starved leaders, room to drain, and what to try first
 
 ## The machine
 
@@ -791,3 +792,91 @@ The first 47 are numbered by their harm, worst first. Those that are still open 
 - [891 to 895. The wait for every node, and an empty list](bugs/bug-891-the-wait-for-every-node.md): short timeouts, waits paid twice, and a watch that began late
 - [950. Under protocol 3, very slow workers lose leader after leader](bugs/bug-950-a-run-is-one-job.md): a run of half signatures is one job
 - [951. The repair storm's liar gave up every large block](bugs/bug-951-the-storms-liar-gave-up.md): so storms under load showed little
+- [1001. A restored backup undid a testament](bugs/bug-1001-a-backup-undid-a-testament.md)
+- [1002. A kill at a boundary stopped the chain for good](bugs/bug-1002-a-kill-at-a-boundary.md)
+- [1003. After a leap to a snapshot, a validator gave false balances](bugs/bug-1003-a-leap-spoilt-drafts.md)
+- [1004. Adopted shards were never remade after a lost disk](bugs/bug-1004-adopted-shards-not-remade.md)
+- [1005. Disks that were replaced in turn, each on the word "whole", lost old blocks](bugs/bug-1005-whole-without-adopted-shards.md)
+- [1006. A whole copy brought no block back](bugs/bug-1006-whole-copy-unused.md)
+- [1007. A validator that woke beside its copy signed before 60% had answered](bugs/bug-1007-signing-beside-a-copy.md)
+- [1008. A misled follower went on serving forged blocks, or could not start](bugs/bug-1008-misled-follower.md)
+- [1008. A misled validator returned healthy, and kept the forged blocks](bugs/bug-1008-misled-validator-keeps-forged-blocks.md)
+- [1009. One member of any stake kept a replacement machine out](bugs/bug-1009-one-member-kept-a-replacement-out.md)
+- [1010. `export` of a damaged folder gave old balances with status 0](bugs/bug-1010-export-hid-damage.md)
+- [1011. Dropping stopped for good when one silent validator returned and another went](bugs/bug-1011-dropping-stops-when-the-silent-change.md)
+- [1012. A succession never moved, if a survivor had just been restarted](bugs/bug-1012-a-succession-stood-after-a-restart.md)
+- [1013. The switch of protocol stopped leavers in their hand-over](bugs/bug-1013-the-switch-stopped-leavers.md)
+- [1014. A validator with `withhold_upgrade` signed the switch](bugs/bug-1014-a-withheld-upgrade-was-signed.md)
+- [1015. A succession set protocol 3 unasked](bugs/bug-1015-a-succession-set-the-protocol.md)
+- [1016. In a stall during a change, `testament` closed each survivor and `succeed` then refused](bugs/bug-1016-no-succession-during-a-change.md)
+- [1017. A validator that made every block never stopped trailing](bugs/bug-1017-a-sole-leader-trailed.md)
+- [1018. A path that lost offloaded runs of three stopped payments](bugs/bug-1018-long-offloaded-runs.md)
+- [1019. After a boot, a false jump of the clock dated receipts a day late](bugs/bug-1019-a-false-jump-after-a-boot.md)
+- [1020. In four seeds a member seemed never to make its share, and in three it dropped a volume early](bugs/bug-1020-seven-seeds-of-the-archive.md)
+- [1023. A dead or cut-off node answered for its whole balancer](bugs/bug-1023-the-lease.md)
+- [1024. A client's own work used up its wait for every node](bugs/bug-1024-own-work-used-up-the-wait.md)
+- [1025. A paused client dated old answers from its waking](bugs/bug-1025-a-paused-client-believed-old-answers.md)
+- [1026. A short timeout took a forged receipt](bugs/bug-1026-a-short-timeout-took-a-forged-receipt.md)
+- [1027. TypeScript saved a forger's epoch as its trusted hash](bugs/bug-1027-a-forged-epoch-was-saved.md)
+- [1028. A transfer was signed by a forged currency or height](bugs/bug-1028-signed-by-a-forged-currency.md)
+- [1029. The plainest offline check believed retired keys](bugs/bug-1029-the-plainest-check-believed-retired-keys.md)
+- [1030. An offline verdict of "valid" rested on the clock](bugs/bug-1030-a-verdict-rested-on-the-clock.md)
+- [1031. A run that could write no file forgot two rival changes](bugs/bug-1031-rivals-were-forgotten.md)
+- [1032. A restored payout paid every line twice, after the slot was made shorter](bugs/bug-1032-searched-height-was-inferred.md)
+- [1033. A payout with no journal paid again a line that was paid by hand](bugs/bug-1033-lost-journal-missed-a-payment-by-hand.md)
+- [1034. `pay` dropped a tag that a spreadsheet or a database had spelled its own way](bugs/bug-1034-tag-dropped-by-its-spelling.md)
+- [1035. Two new requests were one, and one payment passed for both sales](bugs/bug-1035-two-requests-were-one.md)
+- [1036. Two equal orders counted as paid, and one was](bugs/bug-1036-two-orders-were-one.md)
+- [1037. A first `watch` skipped what was paid while its follower was slow](bugs/bug-1037-first-watch-skipped-payments.md)
+- [1038. `pay` paid 1200 EUR as 12.00 USD](bugs/bug-1038-amounts-read-before-the-rules.md)
+- [1039. As a container's first process, `transfer` ignored Ctrl-C and then paid](bugs/bug-1039-first-process-ignored-ctrl-c.md)
+- [1040. The guide's TypeScript line emptied the saved books](bugs/bug-1040-the-recipe-emptied-the-books.md)
+- [1041. `verify` passed a balance with `"frozen": true` added](bugs/bug-1041-verify-passed-frozen.md)
+- [1042. A refused argument handed a stranger's escape codes to the terminal](bugs/bug-1042-refused-argument-steered-the-terminal.md)
+- [1043. A proxy or one bad node hung TypeScript's calls, or ended its program](bugs/bug-1043-typescript-calls-never-ended.md)
+- [1044. An old unpaid transfer got no outcome at a follower that keeps less](bugs/bug-1044-old-transfer-had-no-outcome.md)
+- [1045. The sum that `pay` said to add was never enough](bugs/bug-1045-sum-to-add-was-never-enough.md)
+- [1054. A restarted validator with a large ledger never had a snapshot again](bugs/bug-1054-never-a-snapshot-again.md)
+- [1062. `genesis` refused an export, its proof could not be checked, and a read-only folder could not be read](bugs/bug-1062-an-export-could-not-be-used.md)
+- [1064. A bad sector under `history` was never mended](bugs/bug-1064-bad-sector-under-history.md)
+- [1065. An intent that named no stake lapsed when the total moved](bugs/bug-1065-an-intent-without-a-stake-lapsed.md)
+- [1073. The judges excused two fifths for trailing, and any leader that said it had resigned](bugs/bug-1073-excuses-for-trailing-and-resigning.md)
+- [1074. Judges decided less than they claimed, and tests had been eased](bugs/bug-1074-judges-that-decided-less.md)
+- [1100. Forked workers shared their randomness, and four orders were paid once](bugs/bug-1100-forked-workers-shared-their-randomness.md)
+- [1101. `freeze` and `thaw` gave status 1 for an order that took effect](bugs/bug-1101-an-order-gave-status-1.md)
+- [1102. `verify` called a true statement not valid, if it was made with `--newest`](bugs/bug-1102-newest-first-statement-was-not-valid.md)
+- [1103. The dry run of a payout passed a frozen receiver](bugs/bug-1103-dry-run-passed-a-frozen-receiver.md)
+- [1104. `renew` called a true receipt forged](bugs/bug-1104-a-true-receipt-called-forged.md)
+- [1105. A paid request was called `Invalid` at a node that was cut off](bugs/bug-1105-paid-request-was-called-invalid.md)
+- [1107. TypeScript's `submitMany` threw after 25 days](bugs/bug-1107-submit-many-ended-after-25-days.md)
+- [1108. TypeScript's `payRequest` took twice its timeout](bugs/bug-1108-pay-request-took-two-timeouts.md)
+- [1110. A scheduled export at a node that had stopped following succeeded for ever](bugs/bug-1110-an-export-at-a-stale-node.md)
+- [1111. `tidewater epochs` at a stale node named a retired epoch as the one to trust](bugs/bug-1111-a-retired-epoch-as-the-present.md)
+- [1112. Without hard links, a stopped export left a cut file](bugs/bug-1112-a-cut-file-without-hard-links.md)
+- [1113. A validator that had moved looked for its new key at its own address](bugs/bug-1113-a-moved-key-and-its-successor.md)
+- [1114. `await-restart` misjudged a downtime while some stake was silent](bugs/bug-1114-a-downtime-among-silent-leaders.md)
+- [1115. Where no node gave its height, an export left out the file of its last block](bugs/bug-1115-an-export-rounded-down.md)
+- [1116. `restore` said "needs no block" before the shares had been checked](bugs/bug-1116-restore-done-before-the-check.md)
+- [1118. `propose` with no option wrote the move to protocol 3](bugs/bug-1118-a-bare-proposal-held-the-upgrade.md)
+- [1119. For two seconds after a start, `intents` said "None."](bugs/bug-1119-no-intents-after-a-start.md)
+- [1120. A validator whose disk hung never answered for an old block](bugs/bug-1120-no-old-block-from-a-hung-disk.md)
+- [1121. A silent or stalled source delays the end of a long stall](bugs/bug-1121-a-source-delays-the-end-of-a-stall.md)
+- [1122. A validator whose disk hung at a boundary denied every later block](bugs/bug-1122-a-hung-disk-at-a-boundary-denied-blocks.md)
+- [1123. A follower began at a forged snapshot](bugs/bug-1123-a-follower-began-at-a-forged-snapshot.md)
+- [1124. A follower's failed survey held no block back](bugs/bug-1124-a-failed-survey-held-no-block-back.md)
+- [1125. A validator asked each source once](bugs/bug-1125-a-validator-asked-each-source-once.md)
+- [1126. A validator took a suspend for no absence](bugs/bug-1126-a-suspend-was-no-absence.md)
+- [1127. A woken validator behind a broken link does not help a chain that needs it](bugs/bug-1127-a-woken-validator-behind-a-broken-link.md)
+- [1128. A validator that returned into a stall gave no balance of any age](bugs/bug-1128-no-balance-while-asking-about-a-copy.md)
+- [1129. `await-restart` misjudges a downtime beside a validator that trails](bugs/bug-1129-a-downtime-among-trailing-leaders.md)
+- [1130. A payment that was signed again from its own fields was paid twice](bugs/bug-1130-signed-again-and-paid-twice.md)
+- [1131. A first `watch` delivered payments from before its start](bugs/bug-1131-a-first-watch-gave-earlier-payments.md)
+- [1132. A payout passed over a payment by hand that had its own first expiry](bugs/bug-1132-a-hand-payment-with-the-first-expiry.md)
+- [1133. A lookup by a payment's `expires` missed a paid transfer](bugs/bug-1133-a-lookup-with-a-nonce-found-nothing.md)
+- [1140. Damage brought a revoked testament back](bugs/bug-1140-damage-brought-a-testament-back.md)
+- [1141. A bad sector hid an intent, which was enacted later](bugs/bug-1141-damage-hid-an-intent.md)
+- [1142. One flipped bit lifted a dispute](bugs/bug-1142-damage-lifted-a-dispute.md)
+- [1143. A job's second export was refused](bugs/bug-1143-a-second-export-was-refused.md)
+- [1150. A replacement machine dropped an honest objection, and served a forged chain](bugs/bug-1150-an-honest-objection-lapsed.md)
+- [1151. A forged change with an early boundary hid the true one](bugs/bug-1151-a-forged-change-hid-the-true-one.md)
+- [1152. A follower set true blocks aside, and kept forged ones that ended at the boundary](bugs/bug-1152-true-blocks-set-aside.md)

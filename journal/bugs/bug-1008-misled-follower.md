@@ -1,6 +1,6 @@
 # 1008. A misled follower went on serving forged blocks, or could not start
 
-**Found** in 0.4.0 by a model that tried the suspected bugs on real processes, and wrote none of the code. [The validator's half](bug-1008-misled-validator.md) has its own page.
+**Found** in 0.4.0 by a model that tried the suspected bugs on real processes, and wrote none of the code. [The validator's half](bug-1008-misled-validator-keeps-forged-blocks.md) has its own page.
 
 **How it showed.** A follower had heard only a retired key. Given an honest source, it ended at each start, and with that source down it gave the forged receipts.
 

@@ -121,6 +121,17 @@ fn the_command_that_is_printed_pays_once_however_often_it_runs() {
 
 #[test]
 fn two_payouts_that_make_the_same_transfer_each_pay_their_own() {
+    two_payouts_make_the_same_transfer("--restored no");
+}
+
+/// A known issue. The other's transfer cannot be told from a payment by hand.
+#[test]
+#[should_panic(expected = "--restored")]
+fn two_payouts_that_make_the_same_transfer_go_on_unasked() {
+    two_payouts_make_the_same_transfer("");
+}
+
+fn two_payouts_make_the_same_transfer(flags: &str) {
     let (rent, mut by_expiry) = (Rent::with_reference(), HashMap::new());
     let ids = loop {
         let id = rent.new_id(&rent.api);
@@ -132,10 +143,11 @@ fn two_payouts_that_make_the_same_transfer_each_pay_their_own() {
     // The second time, each has lost its journal, and must find its own transfer beside the other's.
     let [first, second] = ["first", "second"].map(|turn| {
         let start = |id| {
-            folder.spawn(&Rent::unnamed(&format!("{turn}{id} --id {id} --restored no"), &rent.api), "log")
+            let command = Rent::unnamed(&format!("{turn}{id} --id {id} {flags}"), &rent.api);
+            (folder.spawn(&command, &format!("{id}.log")), id)
         };
-        for mut run in ids.each_ref().map(start) {
-            assert!(run.0.wait().unwrap().success(), "{}", folder.read("log"));
+        for (mut run, id) in ids.each_ref().map(start) {
+            assert!(run.0.wait().unwrap().success(), "{}", folder.read(&format!("{id}.log")));
         }
         assert_eq!(rent.paid(), 2);
         ids.each_ref()
