@@ -81,6 +81,15 @@ impl Trust {
     }
 }
 
+/// Gives `chain` the `known` epochs up to their last succession, which no file or node can prove.
+pub(crate) fn copy_successions(known: &Chain, chain: &Chain) -> Result<()> {
+    let last = known.epochs().filter(|it| it.succeeds().is_some()).last().map_or(0, |it| it.number);
+    for epoch in known.epochs().filter(|it| (1..=last).contains(&it.number)) {
+        chain.add_epoch(epoch.clone())?;
+    }
+    Ok(())
+}
+
 /// Adds the epochs of the file at `path`.
 pub(crate) fn read(epochs: &Epochs, path: &Path) -> Result<()> {
     checked::with_changes(epochs.chain(), |checked| read_sparing(epochs, path, checked))

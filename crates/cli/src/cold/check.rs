@@ -1,19 +1,21 @@
 //! Checking cold storage, offline.
 
 use std::ops::RangeInclusive;
-use std::path::PathBuf;
+use std::path::{Path, PathBuf};
+use std::sync::Arc;
 
 use anyhow::{Context, Result, ensure};
 use rayon::prelude::*;
 use serde_json::json;
 use tidewater_chain::{Chain, Epoch, Header, Height};
+use tidewater_client::Epochs;
 
 use super::folder::Folder;
 use super::volume::{self, BLOCKS, Number, Volume};
 use crate::arguments::parse_heights;
 use crate::files::GenesisFile;
 use crate::output::{Output, counted, list, progress};
-use crate::trust::Trust;
+use crate::trust::{self, Trust};
 
 /// Check a folder that `tidewater export-blocks` wrote, offline
 ///
@@ -43,6 +45,7 @@ impl CheckBlocks {
             folder.epochs_file().display()
         );
         let (first, last) = check(&folder, epochs.chain(), self.heights)?.into_inner();
+        require_own_epochs(&self.folder, epochs.chain(), last)?;
         let Epoch { number, hash, .. } = epochs.chain().latest_epoch();
         let words = format!(
             "Blocks {first} to {last} are whole, and proven as of epoch {number}, whose hash is {hash}.\n\
@@ -53,6 +56,21 @@ impl CheckBlocks {
             &json!({ "first_height": first, "last_height": last, "epoch": number, "epoch_hash": hash }),
         )
     }
+}
+
+/// `restore` has none of the epochs that this user has remembered or named, so the folder's own must reach its `last` block.
+fn require_own_epochs(root: &Path, known: &Chain, last: Height) -> Result<()> {
+    let own = Epochs::new(Arc::new(known.at_genesis()));
+    trust::copy_successions(known, own.chain())?;
+    let file = Folder::open(root, &own)?.epochs_file();
+    let needed = known.epochs().filter(|it| it.first_height <= last).last().map_or(0, |it| it.number);
+    ensure!(
+        own.chain().latest_epoch().number >= needed,
+        "{} is missing or lacks epoch {needed}, so `restore` would refuse that epoch's blocks; export again, or save that file \
+         with `tidewater epochs --out`",
+        file.display()
+    );
+    Ok(())
 }
 
 /// Gives the heights that it has checked, or all the faults.

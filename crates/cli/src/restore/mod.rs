@@ -22,8 +22,8 @@ use tokio::task::spawn_blocking;
 use self::sources::{Sources, is_busy};
 use crate::arguments::parse_heights;
 use crate::connection::UrlParser;
-use crate::files;
 use crate::output::{Output, spinner};
+use crate::{files, trust};
 
 /// So many blocks are fetched at once.
 const AT_ONCE: usize = 4;
@@ -196,11 +196,7 @@ fn add_successions(chain: &Chain, data_dir: &Path) -> Result<()> {
     let known = chain.at_genesis();
     // A damaged folder is no reason not to restore it. If a succession is missed, its first block says so.
     let _ = tidewater_store::read_epochs(data_dir, &known);
-    let last = known.epochs().filter(|it| it.succeeds().is_some()).last().map_or(0, |it| it.number);
-    for epoch in known.epochs().filter(|it| (1..=last).contains(&it.number)) {
-        chain.add_epoch(epoch.clone())?;
-    }
-    Ok(())
+    trust::copy_successions(&known, chain)
 }
 
 /// The heights that have come, and why the sources did not give the next, if the validator awaited it.

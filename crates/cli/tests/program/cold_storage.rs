@@ -77,6 +77,8 @@ fn an_export_with_no_block_to_write_still_brings_the_epochs_and_the_check_names_
     folder.ok(&export);
 
     fs::remove_file(folder.path("cold/epochs.bin")).unwrap();
+    folder.ok(&format!("epochs {api}"));
+    folder.fails("check-blocks cold", &["cold/epochs.bin", "lacks epoch 1", "tidewater epochs --out"]);
     assert_eq!(folder.json(&export)["files"], 0);
     let said = folder.ok("check-blocks cold");
     assert!(said.contains(change["hash"].as_str().unwrap()) && said.contains("--trusted-hash"), "{said}");
