@@ -101,4 +101,38 @@ mod tests {
         let _ = tokio::join!(biased; node.submit(&transfer, wait), read_then_release);
         assert_eq!([asked.try_recv(), asked.try_recv()], [Ok(String::new()), Ok("wait_ms=0".into())]);
     }
+
+    /// Makes one call more than a route has turns, at a node that never answers.
+    async fn assert_the_last_call_waits_for_a_turn<T>(call: impl AsyncFn(&Endpoint) -> T) {
+        let listener = tokio::net::TcpListener::bind("127.0.0.1:0").await.unwrap();
+        let node =
+            listener.local_addr().unwrap().to_string().parse::<Endpoint>().unwrap().limited(usize::MAX);
+        let mut connections = Vec::new();
+        let accept = async {
+            while connections.len() <= LEAST_AT_ONE_URL {
+                connections.push(listener.accept().await.unwrap());
+            }
+        };
+        tokio::select! {
+            _ = join_all((0..=LEAST_AT_ONE_URL).map(|_| call(&node))) => panic!("the calls have ended"),
+            _ = tokio::time::timeout(Duration::from_secs(60), accept) => {}
+        }
+        assert_eq!(connections.len(), LEAST_AT_ONE_URL, "connections for the turns of one route");
+    }
+
+    /// A known issue. See journal/bugs/bug-1106-batches-and-streams-take-no-turn.md.
+    #[tokio::test]
+    #[should_panic(expected = "one route\n  left: 9")]
+    async fn batches_hold_a_bounded_number_of_connections() {
+        let batch = [TestChain::new(&[1]).transfer(0, 1, 1, 0, 9)];
+        assert_the_last_call_waits_for_a_turn(async |node| node.submit_batch(&batch).await).await;
+    }
+
+    /// The same issue.
+    #[tokio::test]
+    #[should_panic(expected = "one route\n  left: 9")]
+    async fn watches_hold_a_bounded_number_of_connections() {
+        let list = TestChain::new(&[1]).chain.id();
+        assert_the_last_call_waits_for_a_turn(async |node| node.watch(&list, Default::default()).await).await;
+    }
 }
