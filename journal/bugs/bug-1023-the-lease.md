@@ -20,6 +20,8 @@ Three things were tried, and failed tests. To ask for the height only after the 
 
 **What it costs.** A listed node that refuses connections or is unhealthy now delays a first lease as a silent one did, and so does a stall. That holds for `balance` too. Near a retirement's boundary such a node can hold a call up for 2.4 s. A node that names a change and never proves it costs 9.6 s. `transfer` allows 8 s for signing whatever its `--timeout`, where it allowed 4.
 
+That breaks D227, which allows the wait only for a silent or `busy` node, and not before signing. It is an open bug, with two expected failures: [`a_node_that_refuses_the_connection_is_not_waited_for`](../../crates/client/tests/liars/freshness.rs), and TypeScript's [`a silent validator is not waited for to sign`](../../clients/typescript/test/failover.test.ts).
+
 | `tidewater transfer`, ms (median of 5, in turn; 4 validators; a busy machine) | 0.4.0, first run | next run | with the lease, first run | next run |
 |---|---|---|---|---|
 | one URL | 389 | 405 | 411 | 376 |

@@ -8,7 +8,7 @@
 
 **The fix** undoes that. An offline check reads no clock, and counts every change that it knows as begun. A kept time that cannot go back was not built, for a new machine has none. A verdict of its own would ask for the same step as `untied`.
 
-**What it costs.** Bug 640's refusals are back, and D640 is withdrawn. Once a reader knows of an announced change of keys or stakes, `verify`, `check-blocks` and the libraries' offline checks call that committee's blocks untied. They can be renewed after the boundary, which is about seven minutes away. A client's own checks go on meanwhile.
+**What it costs.** Bug 640's refusals are back, so that bug is open again, and D640 is broken. Once a reader knows of an announced change of keys or stakes, `verify`, `check-blocks` and the libraries' offline checks call that committee's blocks untied. They can be renewed after the boundary, which is about seven minutes away. A client's own checks go on meanwhile.
 
 **In TypeScript.** TypeScript's offline checks read no clock: `isTooSoon` and `isBoundaryToCome` are gone. Test: `offline, an announced retirement refuses its committee's receipts, whatever the clock says`.
 

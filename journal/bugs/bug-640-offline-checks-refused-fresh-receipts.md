@@ -18,3 +18,5 @@
 **What it costs.** An offline check now reads the clock. One that is set back into those minutes, on a machine that knows the change only from a file, passes a skipped block that a leaver has completed. Dates lag after a stall, so receipts are then refused until the time has leapt: after a stall of 40 s, 24 of 96 were. Without one it was 1 of 87, in TypeScript.
 
 **The tests** are `offline_a_small_change_refuses_no_receipt_…`, its twin in TypeScript, and `a_shop_that_checks_offline_…`.
+
+**It is open again.** A clock that was 67 s slow let this fix pass a forged receipt ([bug 1030](bug-1030-a-verdict-rested-on-the-clock.md)). That is worse than a refusal, so the fix is undone. D640 keeps its words and is broken, and [`a_shop_that_checks_offline_…`](../../crates/cli/tests/program/committee/renewal.rs) is an expected failure. The two other tests now demand the refusal.

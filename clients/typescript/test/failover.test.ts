@@ -106,6 +106,13 @@ test("a silent validator is waited for once, and neither to sign again nor by a 
   assert.deepEqual(await merchant.submit(receipt.transfer, AbortSignal.timeout(10_000)), receipt);
 });
 
+// A known issue. See journal/bugs/bug-1023-the-lease.md.
+test("expected to fail: a silent validator is not waited for to sign", async (context) => {
+  const merchant = await client(context, [paused, honest, honest], { patienceMs: 600_000 });
+  const promised = async () => assert.ok((await merchant.expiry(AbortSignal.timeout(10_000))) > height);
+  await assert.rejects(promised, { name: "TimeoutError" });
+});
+
 test("a silent node holds up only a client's first receipt", async (context) => {
   const till = await client(context, [honest, paused, honest], { till: true, patienceMs: 4_000 });
   const began = performance.now();

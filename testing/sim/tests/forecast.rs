@@ -371,7 +371,10 @@ fn transfers_that_are_about_to_expire_do_not_swamp_the_slower_half() {
     let fault = Fault::Slow { validators: Who::Percent(50.0), us_per_transfer: 3_000 };
     let faults = vec![Timed { at_s: 3.0, outside: false, fault }];
     let scenario = Scenario { faults, rate: 1500.0, drain_seconds: 1.0, ..long_stall(0.0) };
-    let skipped = leaders_skipped(as_written(1..=4, scenario));
+    let skipped = leaders_skipped(as_written(1..=4, scenario).inspect(|it| {
+        let resigned = it.figures["windows_resigned"].as_u64().unwrap().min(2) as usize;
+        assert!(it.honest_leaders_skipped_in_a_row <= 3 + resigned, "{it}");
+    }));
     // In the last seed two more leaders resign, though they are not starved.
     let is_as_known = skipped.iter().zip([3, 3, 3, 5]).all(|(&it, most)| it <= most);
     assert!(is_as_known, "far worse than is known: {skipped:?} leaders in a row");

@@ -129,8 +129,10 @@ fn each_text_gets_its_verdict() {
 
 #[test]
 fn no_part_of_a_request_is_one_too() {
-    let uri = PaymentRequest { nonce: Some(77), ..paid().1 }.to_string();
-    assert_eq!((0..uri.len()).find(|&end| uri[..end].parse::<PaymentRequest>().is_ok()), None);
+    for nonce in [None, Some(77)] {
+        let uri = PaymentRequest { nonce, ..paid().1 }.to_string();
+        assert_eq!((0..uri.len()).find(|&end| uri[..end].parse::<PaymentRequest>().is_ok()), None, "{uri}");
+    }
 }
 
 #[test]

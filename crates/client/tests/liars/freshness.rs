@@ -254,6 +254,14 @@ async fn a_silent_or_dead_node_costs_a_till_nine_slots_once() {
     }
 }
 
+/// A known issue. See journal/bugs/bug-1023-the-lease.md.
+#[tokio::test]
+#[should_panic(expected = "the till has waited")]
+async fn a_node_that_refuses_the_connection_is_not_waited_for() {
+    let (waits, timing) = waits_beside(Conduct { dead: true, ..Conduct::default() }, 1).await;
+    assert!(waits[0] < timing.patience, "the till has waited {waits:?}");
+}
+
 #[tokio::test]
 async fn a_silent_node_is_waited_for_once_by_a_client_that_syncs_its_epochs_or_renews() {
     let timing = Timing::of(&CHAIN.chain);

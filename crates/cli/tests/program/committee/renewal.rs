@@ -153,3 +153,21 @@ fn offline_receipts_pass_until_the_epochs_file_has_a_small_change_and_then_wait_
         ends(&chain.folder, command, 5, "untied");
     }
 }
+
+/// A known issue. See journal/bugs/bug-640-offline-checks-refused-fresh-receipts.md.
+#[test]
+#[should_panic(expected = "a true receipt is called untied")]
+fn a_shop_that_checks_offline_goes_on_taking_receipts_while_a_small_change_is_announced() {
+    let mut chain = Chain::prepare_with(&[1, 1], 0, "--replay-window 4096");
+    chain.launch();
+    chain.pay(0, "before.json");
+    chain.propose("--stake v1=2", 0..2);
+    chain.enact();
+    chain.pay(0, "during.json");
+    eventually("the change", || {
+        chain.folder.json(&format!("epochs {}", chain.api()))["epochs"][1].is_object()
+    });
+    let status = chain.folder.run("verify during.json").status.code();
+    assert_ne!(status, Some(5), "a true receipt is called untied");
+    chain.verifies(&["before.json", "during.json"]);
+}

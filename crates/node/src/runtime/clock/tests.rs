@@ -135,7 +135,12 @@ fn errors_since_boot<const N: usize>(looks: [(u64, i64, i64); N]) -> [i64; N] {
 #[should_panic(expected = "left: [-3600, -3600, 0]")]
 fn a_clock_that_boots_at_the_last_blocks_time_is_believed_once_it_is_set_by_hand() {
     assert_eq!(errors_since_boot([(0, -3_600, -3_600), (3, 0, -3_603), (123, 0, -3_603)]), [-3_600, 0, 0]);
-    // Also if the chain has resumed meanwhile, and the clock is set in two steps.
+}
+
+/// The same issue.
+#[test]
+#[should_panic(expected = "left: [-3600, -3600, -3600, -3600]")]
+fn a_clock_that_is_set_by_hand_in_two_steps_after_the_chain_has_resumed_is_believed_at_once() {
     let looks = [(0, -3_600, -3_600), (590, -3_600, -3_600), (595, -60, -3_600), (599, 0, -3_600)];
     assert_eq!(errors_since_boot(looks), [-3_600, -3_600, -60, 0]);
 }
