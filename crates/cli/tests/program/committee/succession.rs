@@ -112,6 +112,7 @@ fn a_survivor_restores_blocks_of_both_epochs_from_a_node_and_from_cold_storage()
     let end = (chain.status(0)["height"].as_u64().unwrap() + 1).next_multiple_of(64);
     eventually("a file is full", || (0..2).all(|id| chain.status(id)["height"].as_u64() > Some(end)));
     chain.folder.ok(&format!("export-blocks cold --heights 1-{end} {}", chain.api()));
+    chain.folder.ok("check-blocks cold");
     for source in [format!("--from 127.0.0.1:{}", chain.port(0)), "--from-folder cold".into()] {
         let said = chain.folder.json(&Chain::on(1, &format!("restore {source} --heights 1-{end}")));
         assert_eq!(said["restored_blocks"], end);
