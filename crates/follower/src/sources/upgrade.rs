@@ -3,6 +3,7 @@
 
 use std::sync::Arc;
 
+use futures_util::stream::FuturesUnordered;
 use futures_util::{StreamExt, stream};
 use tidewater_chain::{Finality, Height, Record};
 use tidewater_store::Archive;
@@ -46,6 +47,8 @@ pub(super) async fn keep_up(
         sources.stored(height + Record::UPGRADE_WITHIN).await;
         try_for(height).await;
     };
+    // Only sources that are heard are asked, and while the chain stalls a block gets one try.
+    FuturesUnordered::from_iter(sources.all.iter().map(Source::in_contact)).next().await;
     let at_start = sources.began_at.saturating_sub(Record::UPGRADE_WITHIN).max(1)..=sources.began_at;
     let heights = stream::iter(at_start).chain(stream::poll_fn(|context| young.poll_recv(context)));
     heights.for_each_concurrent(MOST_WATCHED, watch).await;
