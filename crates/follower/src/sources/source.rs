@@ -42,6 +42,7 @@ struct Record {
     asked: u32,
     blocks: u64,
     lies: u64,
+    forged_at: Option<Instant>,
     /// When we asked for the last barrier of its that we have reached, unless it has refused one since.
     confirmed_at: Option<Instant>,
     fault: Option<Fault>,
@@ -65,6 +66,9 @@ impl Record {
     }
 }
 
+/// For so long after a forgery, no lesser fault takes its place in the status.
+const FORGERY_SHOWN: Duration = Duration::from_secs(2);
+
 pub(super) struct Source {
     pub(super) endpoint: Endpoint,
     contact: watch::Sender<Contact>,
@@ -81,6 +85,7 @@ impl Source {
             asked: 0,
             blocks: 0,
             lies: 0,
+            forged_at: None,
             confirmed_at: None,
             fault: None,
             relay: None,
@@ -136,6 +141,12 @@ impl Source {
     pub(super) fn blame(&self, fault: Fault) {
         let mut record = self.record.lock();
         record.lies += u64::from(matches!(fault, Fault::Forged(_) | Fault::Wrong(_)));
+        let shows_forgery = matches!(record.fault, Some(Fault::Forged(_)));
+        if matches!(fault, Fault::Forged(_)) {
+            record.forged_at = Some(Instant::now());
+        } else if shows_forgery && record.forged_at.is_some_and(|at| at.elapsed() < FORGERY_SHOWN) {
+            return;
+        }
         if record.fault.as_ref().map(std::mem::discriminant) != Some(std::mem::discriminant(&fault)) {
             tracing::warn!(source = %self.endpoint, "this source {fault}");
         }
@@ -259,5 +270,17 @@ mod tests {
         let began = tokio::time::Instant::now();
         join_all(sources.iter().flat_map(|source| (0..1000).map(|_| source.take_turn()))).await;
         assert!(began.elapsed() > Duration::from_secs(10), "they use it all");
+    }
+
+    #[test]
+    fn a_lesser_fault_does_not_at_once_hide_a_forgery() {
+        let source = Source::new("127.0.0.1:1".parse().unwrap());
+        let forgery = Fault::Forged(tidewater_chain::ProofError::NotInHistory);
+        source.blame(forgery.clone());
+        source.blame(Fault::TimedOut);
+        assert_eq!(source.record.lock().fault, Some(forgery));
+        source.record.lock().forged_at = Instant::now().checked_sub(FORGERY_SHOWN);
+        source.blame(Fault::TimedOut);
+        assert_eq!(source.record.lock().fault, Some(Fault::TimedOut));
     }
 }
