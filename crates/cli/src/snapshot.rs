@@ -4,13 +4,17 @@ use std::path::PathBuf;
 
 use anyhow::{Context, Result, bail, ensure};
 use serde_json::json;
-use tidewater_chain::{Header, Height};
-use tidewater_client::BooksFile;
+use tidewater_api::Code;
+use tidewater_chain::{Bundle, Header, Height, SnapshotCertificate};
+use tidewater_client::{BooksFile, Client, SaveError};
 use tokio::signal::unix::{SignalKind, signal};
 
 use crate::connection::Connection;
 use crate::dates;
 use crate::output::{Output, progress, quote, spinner};
+
+/// So many snapshots are tried, if each is gone before its first part has come.
+const ATTEMPTS: usize = 3;
 
 /// Save a certified snapshot of all balances, which `verify` checks offline
 ///
@@ -45,28 +49,43 @@ impl SaveSnapshot {
         bail!("interrupted before the snapshot was saved; run this again")
     }
 
-    async fn save(&self, out: Output) -> Result<()> {
-        let (client, name) = (self.connection.client()?, self.file.display());
-        let file = BooksFile::create(&self.file)
-            .with_context(|| format!("cannot create {name}; choose another path"))?;
-        let waiting = spinner("Waiting for a certified snapshot");
+    async fn certificate(&self, client: &Client) -> Result<SnapshotCertificate> {
+        let _waiting = spinner("Waiting for a certified snapshot");
         let certificate = match self.min_height {
             Some(least) => client.snapshot_since(least, None).await?,
             None => {
                 client.snapshot().await.context("no current snapshot (--min-height 0 takes an old one)")?
             }
         };
-        drop(waiting);
-        let Header { height, time, .. } = certificate.manifest.header;
+        let height = certificate.manifest.header.height;
         ensure!(
             Some(height) >= self.min_height,
             "the latest snapshot is of height {height}; ask again in a minute"
         );
-        let bar =
-            progress("Fetching the snapshot", tidewater_chain::Bundle::count(&certificate.manifest).into());
-        let saved = client.save_snapshot(&certificate, file, |parts, _| bar.set_position(parts.into())).await;
-        drop(bar);
-        saved.with_context(|| format!("{name} is not saved"))?;
+        Ok(certificate)
+    }
+
+    /// The nodes may drop a snapshot between its certificate and its first part. A later one then does as well.
+    async fn fetch(&self, client: &Client) -> Result<SnapshotCertificate> {
+        let (name, mut attempts) = (self.file.display(), 0);
+        loop {
+            let file = BooksFile::create(&self.file)
+                .with_context(|| format!("cannot create {name}; choose another path"))?;
+            let certificate = self.certificate(client).await?;
+            let bar = progress("Fetching the snapshot", Bundle::count(&certificate.manifest).into());
+            let saved =
+                client.save_snapshot(&certificate, file, |parts, _| bar.set_position(parts.into())).await;
+            attempts += 1;
+            let is_gone = matches!(&saved, Err(SaveError::Unanswered(error)) if error.heard(Code::NotFound));
+            if !is_gone || bar.position() > 0 || attempts == ATTEMPTS {
+                return saved.map(|()| certificate).with_context(|| format!("{name} is not saved"));
+            }
+        }
+    }
+
+    async fn save(&self, out: Output) -> Result<()> {
+        let (certificate, name) = (self.fetch(&self.connection.client()?).await?, self.file.display());
+        let Header { height, time, .. } = certificate.manifest.header;
         let words = format!(
             "Saved {name}: all balances at height {height}, {}{}.\nCheck it with `tidewater verify {} --kind snapshot`.",
             dates::date(time.unix_ms),

@@ -10,7 +10,7 @@ use futures_util::StreamExt;
 use futures_util::stream::FuturesUnordered;
 use parking_lot::Mutex;
 use tidewater_chain::{Bundle, Manifest};
-use tokio::sync::mpsc;
+use tokio::sync::{Notify, mpsc};
 use tokio::time::{Instant, sleep, timeout};
 
 use crate::{Client, Endpoint, Error, Fault};
@@ -33,6 +33,8 @@ struct Download<'a> {
     missing: Mutex<VecDeque<u32>>,
     /// For each worker, when it last asked and what last went wrong.
     workers: Mutex<Vec<(Option<Instant>, Fault)>>,
+    /// A worker's first failure lets one more begin at once.
+    relief: Notify,
 }
 
 impl Client {
@@ -49,6 +51,7 @@ impl Client {
             arrivals,
             missing: Mutex::new((0..Bundle::count(manifest)).collect()),
             workers: Mutex::new(vec![(None, Fault::TimedOut); BUNDLES_AT_ONCE * nodes.len()]),
+            relief: Notify::new(),
         };
         let rules = self.chain().present_rules();
         let limit = rules.time_of(rules.snapshot_blocks()) * INTERVALS_PER_ATTEMPT + Bundle::loan(manifest);
@@ -90,7 +93,11 @@ impl Download<'_> {
 
     /// Ends when no bundle is missing.
     async fn work(&self, place: usize, node: &Endpoint) {
-        sleep(HEDGE_INTERVAL * (place as u32 + 1).saturating_sub(Bundle::count(self.manifest))).await;
+        let turn = HEDGE_INTERVAL * (place as u32 + 1).saturating_sub(Bundle::count(self.manifest));
+        if !turn.is_zero() {
+            let _ = timeout(turn, self.relief.notified()).await;
+        }
+        let mut has_failed = false;
         while let Some(index) = self.longest_unasked() {
             self.workers.lock()[place].0 = Some(Instant::now());
             match fetch(node, self.manifest, index).await {
@@ -105,6 +112,9 @@ impl Download<'_> {
                 }
                 Err(fault) => {
                     self.workers.lock()[place].1 = fault;
+                    if !std::mem::replace(&mut has_failed, true) {
+                        self.relief.notify_one();
+                    }
                     sleep(RETRY_PAUSE).await;
                 }
             }
