@@ -171,11 +171,12 @@ fn a_raised_block_limit_holds_from_the_boundary_on() {
             .folder
             .write(&file, String::from_iter((0..600).map(|line| format!("{payee},1,{from}-{line}\n"))));
         let journal = chain.folder.memory(&format!("{file}.journal"));
-        chain.folder.run(&chain.folder.with_id(&format!(
+        let output = chain.folder.run(&chain.folder.with_id(&format!(
             "pay {file} --key shop.key --journal {} {}",
             journal.display(),
             chain.api()
         )));
+        eprintln!("{file}: {output:?}");
         let headers = (from..=chain.height(0).unwrap()).map(|height| chain.header(0, height));
         headers.map(|it| (it["transfers"].as_u64().unwrap(), it["height"].as_u64().unwrap())).max().unwrap()
     };
