@@ -880,3 +880,6 @@ The first 47 are numbered by their harm, worst first. Those that are still open 
 - [1150. A replacement machine dropped an honest objection, and served a forged chain](bugs/bug-1150-an-honest-objection-lapsed.md)
 - [1151. A forged change with an early boundary hid the true one](bugs/bug-1151-a-forged-change-hid-the-true-one.md)
 - [1152. A follower set true blocks aside, and kept forged ones that ended at the boundary](bugs/bug-1152-true-blocks-set-aside.md)
+- [1106. Many batches or watches at once use up a program's files](bugs/bug-1106-batches-and-streams-take-no-turn.md)
+- [1117. `check-blocks` passed a folder that `restore` refused](bugs/bug-1117-the-check-borrowed-epochs.md)
+- [1164. In a stall at a boundary, a member with the new trusted hash gives no block](bugs/bug-1164-no-block-in-a-stall-at-a-boundary.md)

@@ -713,3 +713,21 @@ fn liars_who_forge_gaps_in_a_small_committee_make_no_block_smaller() {
     );
     assert_missed_only_under(&[3], &throttled, |&it| it == 0);
 }
+
+/// A known issue.
+#[test]
+#[should_panic(expected = "blocks were made smaller")]
+fn slow_disks_at_a_minority_make_no_block_smaller() {
+    let scenario = Scenario { seconds: 12.0, ..read("forecast-slow-disks.toml", None) };
+    let throttled: u64 = as_written(1..=2, scenario).map(|it| it.count(Counter::BlocksThrottled)).sum();
+    assert!(throttled == 0, "{throttled} blocks were made smaller");
+}
+
+/// A known issue.
+#[test]
+#[should_panic(expected = "an outcome took")]
+fn slow_processors_that_the_chain_needs_delay_no_outcome_beyond_two_seconds() {
+    let forecasts = as_written(1..=2, read("forecast-needed-slow.toml", None));
+    let slowest = forecasts.map(|it| it.slot_decided_max_ms).max().unwrap();
+    assert!(slowest <= 2_000, "an outcome took {slowest} ms");
+}

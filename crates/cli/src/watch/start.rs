@@ -130,3 +130,11 @@ fn a_block_whose_leader_has_a_slow_clock_is_not_taken_for_an_earlier_one() {
     assert_eq!([900, 100, 1_100].map(|it| is_made_before(&dated(it), 1_000)), [true, false, false]);
     assert!(!is_made_before(&dated(900), 900));
 }
+
+/// A known issue. Its leader's clock is two seconds fast, so its date shows nothing.
+#[test]
+#[should_panic(expected = "it is delivered")]
+fn a_block_from_before_the_start_is_left_out_though_its_date_is_in_doubt() {
+    let time = BlockTime { unix_ms: 900, leader_ms: 2_900, ..BlockTime::ZERO };
+    assert!(is_made_before(&time, 1_000), "it is delivered");
+}

@@ -167,6 +167,23 @@ fn a_trusted_hash_that_is_set_too_soon_holds_up_no_sleeper_that_the_epoch_needs(
     assert!(chain.is_voting(VICTIM), "it waits with 65% of the stake running");
 }
 
+/// A known issue. Retired keys could have forged its blocks up to the boundary, and no later one ties them.
+#[test]
+#[should_panic(expected = "it refuses its first block")]
+fn a_member_with_the_next_epochs_hash_gives_its_blocks_in_a_stall_at_the_boundary() {
+    let mut chain = Chain::founded(&[11, 11], 1, "");
+    chain.enroll(2, "v2");
+    chain.propose("--admit 2.json=20", 0..3);
+    let change = chain.folder.json(&chain.enactment());
+    eventually("the end", || chain.folder.read("1.log").contains("a new epoch has begun"));
+    chain.kill(1..2);
+    chain.set(1, &format!("trusted_hash = {}", change["hash"]));
+    chain.start(1..2);
+    eventually("it listens", || chain.status(1)["epoch"].is_number());
+    std::thread::sleep(std::time::Duration::from_secs(5));
+    assert!(chain.get(1, "/v1/blocks/1").contains("header"), "it refuses its first block");
+}
+
 /// A limit: it reads and hears just what it would on a chain that those keys still ran.
 #[test]
 #[should_panic(expected = "it follows the false chain")]
