@@ -15,7 +15,7 @@ use crate::world::{WINDOW, World};
 /// So many shards decode, in committees of up to 21.
 const NEEDED: usize = 32;
 
-fn young(stakes: &[Stake]) -> World {
+pub(crate) fn young(stakes: &[Stake]) -> World {
     World::sharded(stakes, &[2; 8])
 }
 
@@ -25,7 +25,7 @@ fn running(world: &World) -> Vec<usize> {
 
 /// Adds so many `blocks`, and waits until those who run have dropped all that they need not retain.
 #[track_caller]
-fn grow(world: &mut World, blocks: Height) {
+pub(crate) fn grow(world: &mut World, blocks: Height) {
     world.extend(blocks);
     let has_dropped = |world: &World, id: usize| {
         let disk = &world.members[id].disk;
@@ -35,7 +35,7 @@ fn grow(world: &mut World, blocks: Height) {
 }
 
 #[track_caller]
-fn run_until_whole(world: &mut World, ids: &[usize]) {
+pub(crate) fn run_until_whole(world: &mut World, ids: &[usize]) {
     world.run_until(|world| ids.iter().all(|&id| world.shortfall(id).is_none()));
 }
 
@@ -53,7 +53,7 @@ fn total(world: &World) -> Stake {
 }
 
 /// Whether those who run could decode `volume` without any of them who have 40% of the stake. It tries every such loss.
-fn outlasts_losses(world: &World, volume: Volume) -> bool {
+pub(crate) fn outlasts_losses(world: &World, volume: Volume) -> bool {
     let bits = |id| shards(world, id, volume).into_iter().map(|it| 1_u128 << it).sum::<u128>();
     let holders = running(world).into_iter().map(|id| (stake(world, id), bits(id)));
     let outcomes = holders.fold(vec![(0, 0)], |outcomes, (stake, bits)| {
@@ -184,7 +184,7 @@ fn liars_cannot_make_a_restarted_validator_adopt() {
     assert_eq!(world.members[3].disk.published, before);
 }
 
-fn admit(id: usize, stake: Stake) -> Change {
+pub(crate) fn admit(id: usize, stake: Stake) -> Change {
     Change::Admit(Member { stake, entry: entry(id as u16) })
 }
 

@@ -1,0 +1,11 @@
+# 1160. Shards that were kept for a dead newcomer were not remade
+
+**Open. Found** by a model that tried to break the fix of [1005](bug-1005-whole-without-adopted-shards.md), and wrote none of the code.
+
+**How it showed.** Founders of 30, 24 and 16 admitted 30, which never came up and was excused. The first founder gave up its shares and said "whole". Then the other 40% lost theirs, and 6 of 6 blocks with receipts were lost.
+
+**Cause.** A validator names a volume as adopted only if it has a shard that no keeping committee gives it. The former committee keeps until the hand-over ends, which it never does with over a fifth dead. Each founder's adopted part was the very shards that it had to hand on. So nobody named a volume, and the census counted them all. It takes stakes whose parts fall just so.
+
+**No fix has been tried.**
+
+**The test,** `shards_that_were_kept_for_a_dead_newcomer_are_remade` in [`known_issues.rs`](../../crates/archive/tests/archive/known_issues.rs), is expected to fail.
