@@ -13,23 +13,24 @@
 | Demand a majority of the URLs | It fails closed, but one live node of three could no longer pay (D47). |
 | Give up a refused connection after three tries | A node that restarts, or a balancer with many dead ones, could have been heard within nine slots. |
 | Keep the whole lease between runs | A run would sign by a fee or a change that is minutes old. |
-| **Keep only who was given up,** until that lease ends | Each run hears the others anew, and gives those one slot. The record counts only while two clocks agree on its age. |
+| Keep only who was given up, until that lease ends | It was built, and gave those one slot in later runs. That [let a forgery through](bug-1154-a-remembered-silence.md). |
+| **Keep nothing between runs** | Each run waits nine slots for a node that it cannot hear. |
 | Date a lease strictly, with no least term | With a short replay window, or near a boundary, a survey beside a dead node outlasts its own lease, for ever. |
 
 Three things were tried, and failed tests. To ask for the height only after the lease made signing in a fresh stall wait for read barriers, so both are asked together. A request every slot held 24 sockets at a silent URL, so it now holds eight. To wait 24 slots for a node that says a boundary has passed, and gives no block, let one liar hold up every payment. That word only disputes the grace, as before.
 
-**What it costs.** A listed node that refuses connections or is unhealthy now delays a first lease as a silent one did, and so does a stall. That holds for `balance` too. Near a retirement's boundary such a node can hold a call up for 2.4 s. A node that names a change and never proves it costs 9.6 s. `transfer` allows 8 s for signing whatever its `--timeout`, where it allowed 4.
+**What it costs.** A listed node that refuses connections or is unhealthy now delays a first lease as a silent one did, and so does a stall. That holds for each run of the program, and for `balance` too. Near a retirement's boundary such a node can hold a call up for 2.4 s. A node that names a change and never proves it costs 9.6 s, which [stops short calls](bug-1155-an-unproven-change-stops-short-calls.md). `transfer` allows 8 s for signing whatever its `--timeout`, where it allowed 4.
 
 That breaks D227, which allows the wait only for a silent or `busy` node, and not before signing. It is an open bug, with two expected failures: [`a_node_that_refuses_the_connection_is_not_waited_for`](../../crates/client/tests/liars/freshness.rs), and TypeScript's [`a silent validator is not waited for to sign`](../../clients/typescript/test/failover.test.ts).
 
-| `tidewater transfer`, ms (median of 5, in turn; 4 validators; a busy machine) | 0.4.0, first run | next run | with the lease, first run | next run |
-|---|---|---|---|---|
-| one URL | 389 | 405 | 411 | 376 |
-| three that answer | 405 | 395 | 398 | 394 |
-| the third refuses connections | 404 | 406 | 4,001 | 399 |
-| the third is silent | 3,622 | 3,617 | 3,969 | 799 |
+| `tidewater transfer`, ms (median of 5, in turn; 4 validators; a busy machine) | 0.4.0, first run | next run | with the lease, each run |
+|---|---|---|---|
+| one URL | 389 | 405 | 411 |
+| three that answer | 405 | 395 | 398 |
+| the third refuses connections | 404 | 406 | 4,001 |
+| the third is silent | 3,622 | 3,617 | 3,969 |
 
-The new program was built with the `dev` profile, which is optimised. Python shares this code, and was not timed.
+The last column was timed on first runs. While silence was remembered, a next run took 399 and 799 ms in the last two rows. The new program was built with the `dev` profile, which is optimised. Python shares this code, and was not timed.
 
 **What is left** is L2: no honest node could be heard. A URL counts as heard at its first healthy status, so a balancer must not have the forger itself behind it.
 

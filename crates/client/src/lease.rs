@@ -13,7 +13,6 @@ use tokio::sync::watch;
 use crate::failover::Faults;
 use crate::grace::time_of;
 use crate::moment::Moment;
-use crate::silence::Silence;
 use crate::survey::{Findings, Nodes, Survey, is_current};
 use crate::{CachingVerifier, Client, Endpoint, Epochs, Error, Fault};
 
@@ -70,8 +69,8 @@ struct Term {
     to_boundary: Option<Duration>,
     /// A little more than the survey was counted to take, or it could end before it is of any use.
     least: Duration,
-    /// Who was not heard. That may have been found by an earlier survey, and then ends this lease with that one's.
-    silence: Option<Silence>,
+    /// The places that had their nine slots, and were not heard.
+    unheard: Vec<usize>,
 }
 
 impl Term {
@@ -84,8 +83,7 @@ impl Term {
     }
 
     fn spent_share(&self, epochs: &Epochs) -> f64 {
-        let own = self.began.elapsed().div_duration_f64(self.length(epochs));
-        self.silence.iter().filter(|it| it.is_inherited).map(Silence::spent_share).fold(own, f64::max)
+        self.began.elapsed().div_duration_f64(self.length(epochs))
     }
 }
 
@@ -101,13 +99,13 @@ impl Client {
     /// Gives [`Self::chain`] every epoch that any validator knows now, even one that has yet to begin, and takes a new
     /// [lease](Self::lease). Other calls fetch what they need by themselves.
     pub async fn sync_epochs(&self) -> Result<(), Error> {
-        self.survey(None).await.map_err(Error::Unanswered)?;
+        self.survey(&[]).await.map_err(Error::Unanswered)?;
         self.lease().await.map(drop)
     }
 
     /// The same for a call that may come often. It hardly waits for those that a lease which still holds has given up.
     pub(crate) async fn fresh_lease(&self) -> Result<Lease, Error> {
-        self.survey(self.known_silence()).await.map_err(Error::Unanswered)?;
+        self.survey(&self.given_up()).await.map_err(Error::Unanswered)?;
         self.lease().await
     }
 
@@ -143,8 +141,7 @@ impl Client {
             let (client, (sender, end)) = (self.clone(), watch::channel(None));
             *running = Some(end);
             tokio::spawn(async move {
-                let silence = spent.is_none().then(|| client.known_silence()).flatten();
-                sender.send_replace(client.survey(silence).await.err());
+                sender.send_replace(client.survey(&[]).await.err());
             });
         }
         running.clone().filter(|_| spent.is_none_or(|it| it > 1.0))
@@ -161,20 +158,18 @@ impl Client {
         }
     }
 
-    fn locations(&self) -> impl Iterator<Item = &Endpoint> + Clone {
-        self.leases.urls.iter().map(|it| &it[0])
+    /// Whom this client's lease has given up, if it still holds.
+    fn given_up(&self) -> Vec<usize> {
+        let held = self.leases.held.lock();
+        held.as_ref()
+            .filter(|it| it.spent_share(&self.epochs) < 1.0)
+            .map_or(Vec::new(), |it| it.unheard.clone())
     }
 
-    /// Whom this client's lease has given up, or before it has one, an earlier run's.
-    fn known_silence(&self) -> Option<Silence> {
-        let own = self.leases.held.lock().as_ref().map(|it| it.silence.clone());
-        let known = own.unwrap_or_else(|| Silence::recall(self.epochs.memory()?, self.locations()));
-        known.filter(|it| it.spent_share() < 1.0)
-    }
-
-    async fn survey(&self, known: Option<Silence>) -> Result<(), Faults> {
-        let (began, excused) = (Moment::now(), known.as_ref().map_or(&[][..], |it| &it.places));
-        let name = |faults| self.locations().map(ToString::to_string).zip(faults).collect::<Faults>();
+    async fn survey(&self, excused: &[usize]) -> Result<(), Faults> {
+        let began = Moment::now();
+        let name =
+            |faults| self.leases.urls.iter().map(|it| it[0].to_string()).zip(faults).collect::<Faults>();
         if let Some((MOST_FAILURES.., at, faults)) = &*self.leases.failures.lock()
             && at.elapsed() < self.timing.slot() * 2
         {
@@ -186,20 +181,20 @@ impl Client {
         let count = failures.take().map_or(1, |it| it.0 + 1);
         *failures = findings.as_ref().err().map(|faults| (count, Moment::now(), faults.clone()));
         drop(failures);
-        findings.map(|it| self.grant(began, &it, known))
+        findings.map(|it| self.grant(began, &it))
     }
 
-    fn grant(&self, began: Moment, findings: &Findings, known: Option<Silence>) {
+    fn grant(&self, began: Moment, findings: &Findings) {
         let (chain, statuses) = (self.chain(), || findings.statuses.iter().flatten());
         let height = statuses().map(|it| it.height).max().expect("a survey has checked some status");
         let left = self.epochs.coming_retirement().map(|it| it.first_height.saturating_sub(height));
         let most_asked = self.timing.objection_wait() + self.timing.proof_wait();
-        let mut term = Term {
+        let term = Term {
             began,
             usual: time_of(chain, chain.activation_delay() / 2),
             to_boundary: left.map(|blocks| time_of(chain, blocks)),
             least: findings.asked.min(most_asked) + self.timing.patience,
-            silence: None,
+            unheard: findings.unheard.clone(),
         };
         if term.spent_share(&self.epochs) > 1.0 {
             return;
@@ -210,20 +205,12 @@ impl Client {
             let before = statuses().filter(|it| it.healthy && it.boundary_height == boundary).count();
             self.epochs.on_heights(height, self.roster.is_majority(before));
         }
-        let places = findings.unheard.clone();
-        term.silence = match known.filter(|_| findings.has_excused) {
-            Some(known) => Some(Silence { places, is_inherited: true, ..known }),
-            None => (!places.is_empty()).then(|| Silence::new(places, began, term.length(&self.epochs))),
-        };
-        if let Some(memory) = self.epochs.memory() {
-            Silence::keep(term.silence.as_ref(), memory, self.locations());
-        }
         self.roster.pass_over(&findings.unheard);
         let mut held = self.leases.held.lock();
-        if held
-            .as_ref()
-            .is_none_or(|it| it.began.elapsed() >= began.elapsed() || it.spent_share(&self.epochs) > 1.0)
-        {
+        let is_newer =
+            |it: &Term| it.began.elapsed() >= began.elapsed() || it.spent_share(&self.epochs) > 1.0;
+        // Only a survey that has given each URL its nine slots begins a term.
+        if !findings.has_excused && held.as_ref().is_none_or(is_newer) {
             *held = Some(term);
         }
         drop(held);

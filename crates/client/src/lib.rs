@@ -78,7 +78,6 @@ mod requests;
 mod resolver;
 mod retries;
 mod signer;
-mod silence;
 mod snapshots;
 mod statements;
 mod stream;

@@ -127,7 +127,7 @@ fn proofs(chain: &Chain, last: EpochNumber) -> impl Iterator<Item = &EpochChange
 }
 
 /// Puts `bytes` at `path` in one step, unless what is there `stays`. Says whether it did.
-pub(crate) fn replace(path: &Path, bytes: &[u8], stays: impl Fn(&[u8]) -> bool) -> io::Result<bool> {
+fn replace(path: &Path, bytes: &[u8], stays: impl Fn(&[u8]) -> bool) -> io::Result<bool> {
     path.parent().map(fs::create_dir_all).transpose()?;
     let _lock = Locked::try_new(File::create(path.with_added_extension("lock"))?)?;
     if fs::read(path).is_ok_and(|present| stays(&present)) {

@@ -14,10 +14,6 @@ impl Moment {
         Self(Instant::now(), SystemTime::now())
     }
 
-    pub(crate) fn ago(age: Duration) -> Option<Self> {
-        Some(Self(Instant::now().checked_sub(age)?, SystemTime::now().checked_sub(age)?))
-    }
-
     /// The monotonic clock stands still in a suspend, and the other can be set back, so the longer counts.
     pub fn elapsed(&self) -> Duration {
         self.0.elapsed().max(self.1.elapsed().unwrap_or_default())

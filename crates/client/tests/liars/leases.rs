@@ -14,7 +14,7 @@ use tidewater_api::{EpochsPage, EpochsQuery, FinalBlock, Status};
 use tidewater_chain::testing::{TestChain, account_key};
 use tidewater_chain::{Batch, Block, Change, Currency, FinalityProof, Hash, Header, Parameter, Reference};
 use tidewater_client::{Client, Endpoint, Epochs, Error, Fault, Timing};
-use tokio::time::{Instant, advance, sleep};
+use tokio::time::{advance, sleep};
 use tower_service::Service;
 
 use crate::fake::{CHAIN, Conduct, HEIGHT, paid, serve, status};
@@ -235,23 +235,31 @@ async fn no_epoch_is_saved_without_a_lease() {
 }
 
 #[tokio::test]
-async fn only_the_first_run_waits_for_a_dead_node_and_it_is_heard_once_it_is_back() {
+async fn a_node_that_an_earlier_run_gave_up_has_its_nine_slots() {
     let (folder, requests) = (tempfile::tempdir().unwrap(), Arc::new(AtomicUsize::new(usize::MAX)));
-    let (file, urls) =
-        (folder.path().join("epochs"), urls([forger(), switching(requests.clone(), dead(), honest())]).await);
-    // The record is dated by real clocks, so time is real here, and a wait that is not spared is far longer than any other.
-    let run = |urls: &[_], seconds| {
-        let client = remembering(&file, urls);
-        let timing = Timing { patience: Duration::from_secs(seconds), ..Timing::of(client.chain()) };
-        client.with_timing(timing)
-    };
-    let began = Instant::now();
-    run(&urls, 1).height().await.unwrap();
-    assert!(began.elapsed() >= Duration::from_secs(3));
-    let spared = tokio::time::timeout(Duration::from_secs(100), run(&urls, 60).height()).await;
-    assert_eq!(spared, Ok(Ok(HEIGHT)));
-    let other_list = [urls[1].clone(), urls[0].clone()];
-    assert!(tokio::time::timeout(Duration::from_secs(2), run(&other_list, 60).height()).await.is_err());
+    let nodes = [forger(), switching(requests.clone(), dead(), slow(honest(), 2))];
+    let (file, urls) = (folder.path().join("epochs"), urls(nodes).await);
+    // Time is real, as it is between runs.
+    assert_eq!(remembering(&file, &urls).height().await, Ok(HEIGHT));
     requests.store(0, Relaxed);
-    assert!(!takes_a_forged_receipt(&run(&urls, 60)).await);
+    assert!(!takes_a_forged_receipt(&remembering(&file, &urls)).await);
+}
+
+/// A known issue. See journal/bugs/bug-1155-an-unproven-change-stops-short-calls.md.
+#[tokio::test]
+#[should_panic(expected = "one liar has held the payment up")]
+async fn a_node_that_names_a_change_and_refuses_its_proof_does_not_stop_a_payment_of_twenty_slots() {
+    let claim = async || Json(Status { epoch: 5, ..status(State(Conduct::default())).await.0 });
+    let liar = Router::new().route("/v1/status", get(claim)).fallback_service(dead());
+    let truthful = || Conduct::default().router();
+    let pay_beside = async |third| {
+        let client = client([truthful(), truthful(), third]).await;
+        let client = client.clone().with_timing(Timing { submit: SLOT * 20, ..Timing::of(client.chain()) });
+        client.submit(&paid(4, 1)).await
+    };
+    let run = async {
+        pay_beside(dead()).await.unwrap();
+        pay_beside(liar).await.expect("one liar has held the payment up");
+    };
+    within(LIMIT, run).await.unwrap();
 }
