@@ -3,12 +3,14 @@
 //! A file that was there at the start may be an old copy, and one that was remade has only the shards that are due. So each is
 //! **uncounted**, and we are not whole, until peers have been heard about it. One poll settles all the volumes for which under a
 //! fifth of the stake has adopted anything. Each of the others takes a roll call, and perhaps an adoption.
+//!
+//! What is counted while over a fifth is silent is counted again when one of those speaks, for it may have known better.
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::ops::Range;
 
 use rand::Rng;
-use tidewater_chain::{Committee, ValidatorId, quorum};
+use tidewater_chain::{Committee, ValidatorId, ValidatorSet, quorum};
 use tidewater_rotor::Time;
 
 use crate::context::Context;
@@ -16,6 +18,7 @@ use crate::library::Library;
 use crate::policy::{HOLDING_PERCENT, LEAST_HEARD_PERCENT, PATIENCE, RESPITE};
 use crate::poll::{Poll, percent};
 use crate::ranges::is_among;
+use crate::shelf::Shelf;
 use crate::{Message, ShareId, Volume};
 
 /// What a peer has said of the volumes for which it has adopted shards.
@@ -62,8 +65,31 @@ impl Count {
     }
 }
 
+/// What rests on the silence of over a fifth of the stake.
+#[derive(Default)]
+struct Provisional {
+    volumes: BTreeSet<Volume>,
+    silent: BTreeSet<ValidatorId>,
+    /// Keeps asking after those, who may have nothing to say by themselves.
+    poll: Poll<()>,
+    /// Those who have spoken since. Each has the volumes counted again only once, or a liar could keep us from being whole.
+    returned: BTreeSet<ValidatorId>,
+}
+
+impl Provisional {
+    /// Notes that `volumes` are judged on the word of those of `committee` who have been `heard`, if they are too few to be final.
+    fn note(&mut self, volumes: impl Iterator<Item = Volume>, committee: &Committee, heard: &ValidatorSet) {
+        if percent(committee, heard.iter()) < HOLDING_PERCENT {
+            self.volumes.extend(volumes);
+            self.silent
+                .extend(committee.ids().filter(|&it| !heard.contains(it) && !self.returned.contains(&it)));
+        }
+    }
+}
+
 #[derive(Default)]
 pub(crate) struct Census {
+    provisional: Provisional,
     count: Option<Count>,
     /// While shares are being remade, or rolls called, the next count waits until then.
     count_at: Time,
@@ -74,6 +100,19 @@ pub(crate) struct Census {
 }
 
 impl Census {
+    /// Takes note of any message from `peer`.
+    pub(crate) fn on_heard(&mut self, shelf: &mut Shelf, peer: ValidatorId) {
+        if self.provisional.silent.remove(&peer) {
+            self.provisional.returned.insert(peer);
+            shelf.uncount(std::mem::take(&mut self.provisional.volumes));
+            self.begin_afresh();
+        }
+    }
+
+    fn begin_afresh(&mut self) {
+        *self = Self { provisional: std::mem::take(&mut self.provisional), ..Self::default() };
+    }
+
     pub(crate) fn on_standing(&mut self, peer: ValidatorId) {
         self.count.iter_mut().for_each(|it| _ = it.reports.entry(peer).or_insert(Report::Untold));
     }
@@ -92,9 +131,13 @@ impl Census {
         let is_idle = self.suspects.is_empty() && self.owed.is_empty();
         let is_last = is_idle && shelf.lacking().len() <= 1 && shelf.short().is_empty();
         if shelf.uncounted().is_empty() {
-            *self = Self::default();
+            self.begin_afresh();
         } else if self.count.is_none() && (is_last || cx.now >= self.count_at) {
             self.count = Some(Count { began_at: cx.now, poll: Poll::default(), reports: BTreeMap::new() });
+        }
+        let (Provisional { silent, poll, .. }, roster) = (&mut self.provisional, cx.terms.roster());
+        if !silent.is_empty() {
+            poll.call(cx, silent.iter().copied().filter(|&it| roster.contains(it)), &Message::HowFar);
         }
         self.poll(cx, library);
         self.call_rolls(cx, library);
@@ -107,7 +150,8 @@ impl Census {
         count.poll.call(cx, layout.roster().ids(), &Message::HowFar);
         // A committee that is only announced need not be running yet.
         let committee = &terms.chain.epoch_at_height(cx.disk.tip()).committee;
-        let heard = percent(committee, count.those(|_| true).chain([terms.me]));
+        let answered = ValidatorSet::from_iter(count.those(|_| true).chain([terms.me]));
+        let heard = percent(committee, answered.iter());
         let least = if cx.now < count.began_at + PATIENCE { HOLDING_PERCENT } else { LEAST_HEARD_PERCENT };
         if !count.poll.has_waited(cx.now)
             || heard < least
@@ -116,7 +160,12 @@ impl Census {
             return;
         }
         let [sure, possible] = [false, heard < HOLDING_PERCENT].map(|it| count.named_by(committee, it));
-        library.shelf.count_all_but(|volume| is_among(&possible, volume));
+        // While the silent hold a hand-over up, blocks go on shards that were to be handed on, and nobody names those.
+        let is_held_up = heard < HOLDING_PERCENT && terms.era().present == terms.era().latest;
+        self.provisional.note(library.shelf.uncounted().iter().copied(), committee, &answered);
+        library.shelf.count_all_but(|volume| {
+            is_among(&possible, volume) || (is_held_up && terms.layout(volume).keepers.len() > 1)
+        });
         // The volumes are taken up from a new place each time, so that those which cannot be adopted hold up no others.
         self.suspects = library.shelf.uncounted().iter().map(|&it| (it, is_among(&sure, it))).collect();
         self.suspects.rotate_left(cx.rng.random_range(0..=self.suspects.len()));
@@ -137,7 +186,13 @@ impl Census {
                 continue;
             };
             let held = library.shelf.held(cx, volume);
-            match library.roll(cx, volume).owed(cx, (ours, &held), is_sure) {
+            let roll = library.roll(cx, volume);
+            let owed = roll.owed(cx, (ours, &held), is_sure);
+            if owed.is_some() {
+                let heard = roll.those(|_| true).chain([cx.terms.me]).collect();
+                self.provisional.note([volume].into_iter(), cx.terms.layout(volume).latest().1, &heard);
+            }
+            match owed {
                 None => self.suspects.push_front((volume, is_sure)),
                 Some(shards) if shards.is_subset(&held) => library.shelf.count(volume),
                 Some(shards) => _ = self.owed.insert(volume, shards),

@@ -15,7 +15,7 @@ use crate::world::{WINDOW, World};
 /// So many shards decode, in committees of up to 21.
 const NEEDED: usize = 32;
 
-pub(crate) fn young(stakes: &[Stake]) -> World {
+fn young(stakes: &[Stake]) -> World {
     World::sharded(stakes, &[2; 8])
 }
 
@@ -35,7 +35,7 @@ pub(crate) fn grow(world: &mut World, blocks: Height) {
 }
 
 #[track_caller]
-pub(crate) fn run_until_whole(world: &mut World, ids: &[usize]) {
+fn run_until_whole(world: &mut World, ids: &[usize]) {
     world.run_until(|world| ids.iter().all(|&id| world.shortfall(id).is_none()));
 }
 
@@ -53,7 +53,7 @@ fn total(world: &World) -> Stake {
 }
 
 /// Whether those who run could decode `volume` without any of them who have 40% of the stake. It tries every such loss.
-pub(crate) fn outlasts_losses(world: &World, volume: Volume) -> bool {
+fn outlasts_losses(world: &World, volume: Volume) -> bool {
     let bits = |id| shards(world, id, volume).into_iter().map(|it| 1_u128 << it).sum::<u128>();
     let holders = running(world).into_iter().map(|id| (stake(world, id), bits(id)));
     let outcomes = holders.fold(vec![(0, 0)], |outcomes, (stake, bits)| {
@@ -114,6 +114,68 @@ fn an_old_copy_of_the_shares_is_not_whole_until_it_has_the_adopted_shards() {
     world.start(2);
     run_until_whole(&mut world, &[2]);
     assert_eq!(shards(&world, 2, 0), adopted);
+}
+
+/// Validator `id` starts, and `peer` is paused for the next 15 seconds.
+fn start_beside_a_paused_peer(world: &mut World, id: usize, peer: usize) {
+    let paused = world.members[peer].archivist.take();
+    world.start(id);
+    world.run_for(15.0);
+    world.members[peer].archivist = paused;
+    world.run_for(5.0);
+}
+
+#[track_caller]
+fn drop_early_volumes(world: &mut World) {
+    world.run_until(|world| running(world).into_iter().all(|id| world.members[id].disk.first > 8));
+    assert!(early_volumes_outlast_losses(world), "blocks are dropped too soon");
+}
+
+fn early_volumes_outlast_losses(world: &World) -> bool {
+    (0..2).all(|volume| outlasts_losses(world, volume))
+}
+
+/// Each founder's part of the newcomer's shards is the very ones that it had to hand on.
+#[test]
+fn shards_that_were_kept_for_a_dead_newcomer_are_remade() {
+    let mut world = young(&[30, 24, 16]);
+    world.members.iter_mut().for_each(|it| it.disk.room = Height::MAX);
+    world.run_for(10.0);
+    world.change(vec![admit(3, 30)]);
+    world.members.iter_mut().for_each(|it| it.disk.room = 0);
+    drop_early_volumes(&mut world);
+    world.members[0].disk.files.clear();
+    world.start(0);
+    run_until_whole(&mut world, &[0, 1, 2]);
+    assert!(early_volumes_outlast_losses(&world), "it is whole without its adopted shards");
+}
+
+/// With its own stake 48% is heard, of which peers that name the volumes are 18%.
+#[test]
+fn an_old_copy_of_the_shares_gets_its_adopted_shards_though_a_peer_is_paused_at_the_start() {
+    let mut world = young(&[30, 22, 18, 30]);
+    world.stop(3);
+    world.run_for(10.0);
+    let copy = world.members[0].disk.files.clone();
+    drop_early_volumes(&mut world);
+    world.members[0].disk.files = copy;
+    start_beside_a_paused_peer(&mut world, 0, 1);
+    run_until_whole(&mut world, &[0, 1, 2]);
+    assert!(early_volumes_outlast_losses(&world), "it is whole without its adopted shards");
+}
+
+/// In this order of members, each one's part falls on the paused one's shards.
+#[test]
+fn adopted_shards_are_remade_though_a_peer_is_paused_meanwhile() {
+    let mut world = young(&[20, 15, 15, 15, 15, 20]);
+    [1, 4].into_iter().for_each(|id| world.stop(id));
+    drop_early_volumes(&mut world);
+    for (id, peer) in [(2, 3), (3, 2)] {
+        world.members[id].disk.files.clear();
+        start_beside_a_paused_peer(&mut world, id, peer);
+        run_until_whole(&mut world, &[0, 2, 3, 5]);
+    }
+    assert!(early_volumes_outlast_losses(&world), "it is whole without its adopted shards");
 }
 
 /// Release 0.4.0 does not say for which volumes it has adopted.
@@ -184,7 +246,7 @@ fn liars_cannot_make_a_restarted_validator_adopt() {
     assert_eq!(world.members[3].disk.published, before);
 }
 
-pub(crate) fn admit(id: usize, stake: Stake) -> Change {
+fn admit(id: usize, stake: Stake) -> Change {
     Change::Admit(Member { stake, entry: entry(id as u16) })
 }
 

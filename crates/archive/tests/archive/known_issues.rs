@@ -1,9 +1,9 @@
 //! Bugs that are open. Each test asserts what should hold, and is expected to fail. The README lists them.
 
 use tidewater_archive::{Answer, Message, Parcel, Question};
-use tidewater_chain::{Change, Height};
+use tidewater_chain::Change;
 
-use crate::absences::{admit, grow, outlasts_losses, run_until_whole, young};
+use crate::absences::grow;
 use crate::world::World;
 
 /// Liars with 19% say nothing, and 2% is down.
@@ -54,68 +54,6 @@ fn an_old_block_comes_through_queues_that_drop_every_long_answer() {
     };
     assert!(is_given(50), "far worse than is known: not even a small block comes");
     assert!(is_given(2_000), "the old block does not get through short queues");
-}
-
-/// Validator `id` starts, and `peer` is paused for the next 15 seconds.
-fn start_beside_a_paused_peer(world: &mut World, id: usize, peer: usize) {
-    let paused = world.members[peer].archivist.take();
-    world.start(id);
-    world.run_for(15.0);
-    world.members[peer].archivist = paused;
-    world.run_for(5.0);
-}
-
-fn early_volumes_outlast_losses(world: &World) -> bool {
-    (0..2).all(|volume| outlasts_losses(world, volume))
-}
-
-/// Each founder's part of the newcomer's shards is the very ones that it had to hand on.
-#[test]
-#[should_panic(expected = "it is whole without its adopted shards")]
-fn shards_that_were_kept_for_a_dead_newcomer_are_remade() {
-    let mut world = young(&[30, 24, 16]);
-    world.members.iter_mut().for_each(|it| it.disk.room = Height::MAX);
-    world.run_for(10.0);
-    world.change(vec![admit(3, 30)]);
-    world.members.iter_mut().for_each(|it| it.disk.room = 0);
-    grow(&mut world, 0);
-    assert!(early_volumes_outlast_losses(&world), "blocks are dropped too soon");
-    world.members[0].disk.files.clear();
-    world.start(0);
-    run_until_whole(&mut world, &[0, 1, 2]);
-    assert!(early_volumes_outlast_losses(&world), "it is whole without its adopted shards");
-}
-
-/// With its own stake 48% is heard, of which peers that name the volumes are 18%.
-#[test]
-#[should_panic(expected = "it is whole without its adopted shards")]
-fn an_old_copy_of_the_shares_gets_its_adopted_shards_though_a_peer_is_paused_at_the_start() {
-    let mut world = young(&[30, 22, 18, 30]);
-    world.stop(3);
-    world.run_for(10.0);
-    let copy = world.members[0].disk.files.clone();
-    grow(&mut world, 0);
-    assert!(early_volumes_outlast_losses(&world), "blocks are dropped too soon");
-    world.members[0].disk.files = copy;
-    start_beside_a_paused_peer(&mut world, 0, 1);
-    run_until_whole(&mut world, &[0, 1, 2]);
-    assert!(early_volumes_outlast_losses(&world), "it is whole without its adopted shards");
-}
-
-/// In this order of members, each one's part falls on the paused one's shards.
-#[test]
-#[should_panic(expected = "it is whole without its adopted shards")]
-fn adopted_shards_are_remade_though_a_peer_is_paused_meanwhile() {
-    let mut world = young(&[20, 15, 15, 15, 15, 20]);
-    [1, 4].into_iter().for_each(|id| world.stop(id));
-    grow(&mut world, 0);
-    assert!(early_volumes_outlast_losses(&world), "blocks are dropped too soon");
-    for (id, peer) in [(2, 3), (3, 2)] {
-        world.members[id].disk.files.clear();
-        start_beside_a_paused_peer(&mut world, id, peer);
-        run_until_whole(&mut world, &[0, 2, 3, 5]);
-    }
-    assert!(early_volumes_outlast_losses(&world), "it is whole without its adopted shards");
 }
 
 /// Three of four have moved to new disks with their shares. Their trees of history cannot pass the second volume, which all have lost.
