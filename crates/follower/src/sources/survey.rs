@@ -14,12 +14,12 @@ pub(super) struct Survey {
     /// Asks the sources.
     client: Client,
     /// When a proof last checked out, or all were asked for want of one.
-    confirmed_at: Mutex<Moment>,
+    confirmed_at: Arc<Mutex<Moment>>,
 }
 
 impl Survey {
     pub(super) fn new(client: Client) -> Self {
-        Self { client, confirmed_at: Moment::now().into() }
+        Self { client, confirmed_at: Arc::new(Moment::now().into()) }
     }
 
     /// A source has proven a height.
@@ -41,12 +41,14 @@ impl Sources {
     pub(super) async fn await_lease(&self, source: &Source) -> Result<(), Fault> {
         let Survey { client, confirmed_at } = &self.survey;
         let leased = async {
-            let mut confirmed_at = confirmed_at.lock().await;
-            if confirmed_at.elapsed() > self.timing.request {
-                client.sync_epochs().await?;
-                *confirmed_at = Moment::now();
+            let confirmed_at = confirmed_at.clone().lock_owned().await;
+            if let Some(mut at) = Some(confirmed_at).filter(|it| it.elapsed() > self.timing.request) {
+                // It is a task, so that it goes on when the reader who began it leaves.
+                let client = client.clone();
+                let survey =
+                    tokio::spawn(async move { client.sync_epochs().await.map(|_| *at = Moment::now()) });
+                survey.await.map_err(|_| Error::Unanswered(Vec::new()))??;
             }
-            drop(confirmed_at);
             client.lease().await.map(drop)
         };
         leased.await.map_err(|error| fault_of(source, error))
@@ -73,11 +75,13 @@ pub(super) async fn await_boundaries(sources: Arc<Sources>) {
     }
 }
 
-/// A change that contradicts our blocks may as well be the forgery, so the core acts on it only once all sources have been heard.
+/// A change that contradicts our blocks may as well be the forgery, so the core acts on it only once all sources have had their time,
+/// and most have proven a height by it.
 pub(super) async fn confirm_epochs<I: From<News>>(sources: Arc<Sources>, core: mpsc::Sender<I>) {
     loop {
         sleep(RECONNECT_INTERVAL).await;
-        if sources.progress.is_untied() && sources.client().lease().await.is_ok() {
+        let most_agree = || 2 * sources.all.iter().filter_map(Source::height).count() > sources.all.len();
+        if sources.progress.is_untied() && sources.client().lease().await.is_ok() && most_agree() {
             let _ = core.send(News::Undisputed.into()).await;
         }
     }

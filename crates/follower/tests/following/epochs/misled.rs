@@ -105,3 +105,19 @@ async fn forged_blocks_that_end_at_the_true_boundary_are_set_aside_too() {
     stage.follow(&[Conduct::Honest]).await;
     stage.assert_true().await;
 }
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 1)]
+async fn a_forged_change_costs_a_follower_no_true_block_while_most_sources_are_down() {
+    let (mut stage, fork) = (founded(), founded());
+    admit(&fork, OUTWEIGHS_FOUNDERS + 1);
+    stage.grow(fork.world.height() + 5);
+    stage.follow(&[Conduct::Honest]).await;
+    stage.caught_up().await;
+    stage.stop();
+
+    let mut config = stage.config(&[Conduct::Dead, Conduct::Dead]).await;
+    config.sources.push(fork.world.serve(Conduct::Honest).await);
+    let _follower = Follower::start(config).unwrap();
+    tokio::time::sleep(Duration::from_secs(10)).await;
+    assert!(!stage.path("data/misled.draft").exists(), "it has condemned true blocks");
+}

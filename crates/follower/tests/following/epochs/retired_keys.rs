@@ -520,3 +520,19 @@ async fn a_quick_majority_of_forgers_gives_no_height_balance_or_renewal() {
     let verdicts = (height, balance.is_ok_and(|it| it != truth), renewal.is_ok());
     assert_eq!(verdicts, (Ok(truth), false, false));
 }
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 1)]
+async fn a_survey_of_a_followers_sources_outlasts_the_impatient_reader_that_began_it() {
+    let mut stage = Stage::new(20);
+    stage.from_snapshot = true;
+    stage.follow(&[Conduct::Honest]).await;
+    stage.grow(1);
+    stage.caught_up().await;
+    stage.follow(&[Conduct::Rebooted, Conduct::Rebooted, Conduct::Dead]).await;
+    // No proof comes meanwhile, so the next takes a survey, which waits for the dead source.
+    tokio::time::sleep(Duration::from_secs(18)).await;
+    let follower = stage.endpoint();
+    let ask =
+        async || tokio::time::timeout(Duration::from_secs(2), follower.block(3, false)).await.ok()?.ok();
+    crate::harness::eventually("an old block is given", ask).await;
+}
