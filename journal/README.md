@@ -883,3 +883,10 @@ The first 47 are numbered by their harm, worst first. Those that are still open 
 - [1106. Many batches or watches at once use up a program's files](bugs/bug-1106-batches-and-streams-take-no-turn.md)
 - [1117. `check-blocks` passed a folder that `restore` refused](bugs/bug-1117-the-check-borrowed-epochs.md)
 - [1164. In a stall at a boundary, a member with the new trusted hash gives no block](bugs/bug-1164-no-block-in-a-stall-at-a-boundary.md)
+- [1154. A remembered silence let a forged receipt past a node that was up](bugs/bug-1154-a-remembered-silence.md)
+- [1155. One liar with no key stops every call with a short timeout](bugs/bug-1155-an-unproven-change-stops-short-calls.md)
+- [1160. Shards that were kept for a dead newcomer were not remade](bugs/bug-1160-shards-kept-for-a-dead-newcomer.md)
+- [1161. An old copy of the shares passed the census while a peer was paused](bugs/bug-1161-an-old-copy-passed-the-census.md)
+- [1162. A paused peer's shards were adopted in place of the lost ones](bugs/bug-1162-a-paused-peers-shards-were-adopted.md)
+- [1163. One lost volume hides the history below it after a leap](bugs/bug-1163-a-lost-volume-hides-earlier-ones.md)
+- [1165. In a stall a follower gave no old block to an impatient reader](bugs/bug-1165-a-survey-ended-with-its-reader.md)
