@@ -890,3 +890,4 @@ The first 47 are numbered by their harm, worst first. Those that are still open 
 - [1162. A paused peer's shards were adopted in place of the lost ones](bugs/bug-1162-a-paused-peers-shards-were-adopted.md)
 - [1163. One lost volume hides the history below it after a leap](bugs/bug-1163-a-lost-volume-hides-earlier-ones.md)
 - [1165. In a stall a follower gave no old block to an impatient reader](bugs/bug-1165-a-survey-ended-with-its-reader.md)
+- [1166. A test removed the anchor of a validator that still ran](bugs/bug-1166-a-test-removed-a-running-validators-anchor.md)

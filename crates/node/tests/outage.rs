@@ -53,5 +53,7 @@ async fn a_validator_that_could_not_read_its_log_votes_once_it_can() {
     let voted_in_start = votes.recv_timeout(Duration::from_secs(120));
     kill_process(getpid(), Signal::TERM).unwrap();
     running.join().unwrap().unwrap();
+    // The signal may have cut the start off. That validator ends the process if its folder goes while it still runs.
+    while votes.recv_timeout(Duration::from_secs(60)).is_ok() {}
     assert_eq!(voted_in_start, Ok(2), "it waits on a disk that is well");
 }
