@@ -289,3 +289,18 @@ The typical wait is 1.75 times the limit, and the p99 1.6 times. The last were l
 2. **A lost window has only a quarter to spare,** and the first block after a change of leader is small just when there is a backlog. Forwarding to the next leader sooner is the lead. It was not tried.
 3. **A starved leader can still fail without resigning.**
 4. **A validator costs 0.55 cores here, and 0.82 without AVX-512,** against an aim of 0.30. Five to a machine leave little slack.
+
+## After the work on the tail
+
+These questions were written beforehand. One machine has no stolen time of its own making, and cannot carry this load among more than about 30.
+
+Among 150, on 35 machines, which also rehearses the commands:
+
+1. Where does a rented machine's processor go, the kernel's and the tunnel's share included?
+2. What were the leaders doing that lose a window, or close short blocks?
+3. Do the changes that gain in forecasts gain here, beside 0.4.0 with the same leaders?
+
+Among 1,200, where the fan-outs are eight times as long and a return is slowest:
+
+4. What is the p99 on three seeds, and while a fifth dies, with 0.4.0 on the same hosts? Do all vote within 20 s of their return?
+5. Are full blocks carried?

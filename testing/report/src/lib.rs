@@ -8,6 +8,7 @@ mod cost;
 mod history;
 mod html;
 mod latency;
+mod leaders;
 mod machines;
 mod markup;
 pub mod measure;
@@ -86,6 +87,7 @@ pub struct Report {
     slots: slots::Slots,
     #[serde(flatten)]
     skips: skips::Skips,
+    by_window: Vec<leaders::Led>,
     #[serde(flatten)]
     spread: blocks::Spread,
     #[serde(flatten)]
@@ -174,6 +176,7 @@ impl Report {
             by_step: steps(plan, &slots, &traffic, &cost, load.start),
             client_counts: traffic.counts.clone(),
             skips: skips::measure(plan, &chain, &history, &slots.finals),
+            by_window: leaders::measure(plan, &chain, &history, &slots.finals),
             spread,
             phases: phases::measure(plan, &ends, &cost, &machines),
             upload: upload::measure(plan, &chain, &cost, &slots.finals),
