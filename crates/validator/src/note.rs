@@ -102,7 +102,7 @@ counters! {
     CongestionFromHeavyLoss "congestion_from_heavy_loss" "Congestions that began with heavy loss.",
     SlotsBrakedByStall "slots_braked_by_stall" "Slots in which the ramp limited our blocks, after a stall or a restart.",
     SlotsWorkersBehind "slots_workers_behind" "Slots in which our workers had little rest and an overdue job, so that their speed became our capacity.",
-    SlotsDiskBehind "slots_disk_behind" "Slots in which we lowered our capacity because a vote was waiting for the disk.",
+    SlotsDiskBehind "slots_disk_behind" "Slots in which a vote had waited a whole slot for the disk.",
     LateBlocks "late_blocks" "Blocks that were notarized while we were far from done with them.",
     Trailed "trailed" "Times that we began to trail.",
     WindowsResigned "windows_resigned" "Windows of ours that we voted to skip, because we trailed or were far shorter of processor than most.",

@@ -86,6 +86,26 @@ fn a_slow_third_trails_and_does_not_set_the_size_of_blocks() {
 }
 
 #[test]
+fn slow_disks_make_no_block_smaller_whether_a_minority_has_them_or_all() {
+    let minority = Scenario { seconds: 12.0, ..read("forecast-slow-disks.toml", None) };
+    let forecast = Some(Machines { sync_ms: Some(600), ..Machines::default() });
+    let all = Scenario { groups: Vec::new(), forecast, ..minority.clone() };
+    for forecast in as_written(1..=3, minority).chain(as_written(1..=3, all)) {
+        assert!(forecast.count(Counter::SlotsDiskBehind) > 0, "no disk was slow");
+        assert_eq!((forecast.count(Counter::BlocksThrottled), forecast.unanswered), (0, 0));
+    }
+}
+
+#[test]
+fn liars_and_one_slow_disk_do_not_choke_the_chain() {
+    let mut scenario = Scenario { seconds: 12.0, ..read("forecast-slow-disks.toml", Some(14)) };
+    (scenario.groups[0].count, scenario.groups[0].stake_percent) = (1, 8.0);
+    (scenario.byzantine_percent, scenario.lie) = (19.0, Some(Lie::Mislead));
+    let throttled = Vec::from_iter(as_written(1..=3, scenario).map(|it| it.count(Counter::BlocksThrottled)));
+    assert_eq!(throttled, [0; 3]);
+}
+
+#[test]
 fn one_burst_of_loss_does_not_keep_blocks_small() {
     let scenario = Some(path("forecast-accident.toml"));
     let forecast = play(Flags { scenario, ..Flags::default() }.scenario().unwrap(), 1000, 2).unwrap();
@@ -712,15 +732,6 @@ fn liars_who_forge_gaps_in_a_small_committee_make_no_block_smaller() {
         "far worse than is known: {throttled:?} blocks were smaller"
     );
     assert_missed_only_under(&[3], &throttled, |&it| it == 0);
-}
-
-/// A known issue.
-#[test]
-#[should_panic(expected = "blocks were made smaller")]
-fn slow_disks_at_a_minority_make_no_block_smaller() {
-    let scenario = Scenario { seconds: 12.0, ..read("forecast-slow-disks.toml", None) };
-    let throttled: u64 = as_written(1..=2, scenario).map(|it| it.count(Counter::BlocksThrottled)).sum();
-    assert!(throttled == 0, "{throttled} blocks were made smaller");
 }
 
 /// A known issue.
