@@ -20,7 +20,7 @@ Nothing changes on a chain that has had none, but for one more read of the tree 
 
 **What is left.**
 
-- If every file of a volume is lost everywhere, the tree cannot pass it. A validator that has leapt then cannot use its retired committees' shares below that, until the volume is restored.
+- If every file of a volume is lost everywhere, the tree cannot pass it. That became [bug 1163](bug-1163-a-lost-volume-hides-earlier-ones.md).
 - A false chain that is longer than the true one keeps the validator out until the true one passes it, or its folder is emptied.
 - A folder that 0.4.0 brought back has forged leaves beside true ones, with no gap, and is not found out. Deleting its file `history` has everything compared.
 

@@ -1,11 +1,33 @@
-# 1163. One lost volume hides the history below it after a leap
+# 1163. One lost volume hid the history below it after a leap
 
-**Open. Found** by a model that tried to break the fix of [1008](bug-1008-misled-validator-keeps-forged-blocks.md), and wrote none of the code.
+**Fixed. Found** by a model that tried to break the fix of [1008](bug-1008-misled-validator-keeps-forged-blocks.md), and wrote none of the code.
 
-**How it showed.** After a change of stake, every file of one volume was deleted. Three of four validators then moved to new disks in turn, with `shares/` copied. None of 8 earlier blocks came, though all their shares were intact. Release 0.4.0 gives them, so the fix of 1008 has caused this.
+**How it showed.** After a change of stake, every file of one volume was deleted. Three of four validators then moved to new disks in turn, with `shares/` copied. None of 8 earlier blocks came, though all their shares were intact. Release 0.4.0 gave them, so the fix of 1008 had caused this.
 
-**Cause.** After a leap the tree of history is filled in from the tip, and cannot pass the lost volume. Every file of a retired committee below it stays untied, and is neither served nor used. Each new disk and each newcomer joins that state. No file is deleted, so by reading the blocks come again once the lost volume is restored.
+**Cause.** After a leap the tree of history is filled in from the tip, and could not pass the lost volume. Every file of a retired committee below it stayed untied, and was neither served nor used. Each new disk and each newcomer joined that state.
 
-**No fix has been tried.** Untied cells could be served to peers, who check them against their own root. That helps only while some validator has not leapt, so the tree must also pass a gap, by the snapshot's peaks or a peer's path. Both touch the guard against forged history, which is worse to get wrong.
+**Fix.** No hashes lead across a lost volume, so the tie is [the present committee's word](../../crates/archive/src/vouching.rs), as for a catalogue.
 
-**The test,** `a_lost_volume_hides_no_earlier_one_after_leaps` in [`known_issues.rs`](../../crates/archive/tests/archive/known_issues.rs), is expected to fail. Its disks are told where the tree stops, so a fix in the tree needs a test with the real store.
+- Once a roll call shows the loss, the validator asks all members which block ends the volume below, and goes further down until one is vouched for.
+- That takes 20% of the present stake that has tied the block, its own left out. If nobody has, as when all have leapt under 0.4.0, it takes 60% with that block in their files.
+- The tree is filled in from there, and [notes the block](../../crates/store/src/history/vouched.rs) in the place of the missing leaf above. So the validator can vouch for the next who leaps, also after a restart.
+- The gap stays open. Headers that come later, or another word, still show a forgery. A leap voids the note, and the committee is asked again eight seconds after each round.
+
+**What we considered, and did not build.**
+
+| option | why not |
+|---|---|
+| Serve untied cells to peers | It helps only while some validator has not leapt |
+| Open the peaks, or a root of history, with a peer's nodes | It needs the lost volume's node. A tree that was first filled in after the loss has none |
+| Take the lost volume's leaves on the same word | The tree would have no gap, so a word of retired keys would never be found out |
+| 40% of untied files, which is what decodes | Liars and a fifth that was once misled could then pass a forgery |
+
+**Cost.** None without a lost volume and a leap. With both, each gap takes a roll call and one small question to each member in each round, and about a second. Not measured among 1,200. Validators of 0.4.0 count the question as undecodable, and do not answer, so a fifth must have upgraded.
+The rule of 60% assumes that under 40% of the stake keeps forged files of one chain, besides the liars.
+
+**What is left,** by reading.
+
+- If under 20% has tied the blocks and under 60% has their files, they stay hidden until the lost volume is restored. That takes a second loss, or an upgrade from 0.4.0 with over 40% away.
+- A validator that has leapt lacks the lost volume's leaves, so it gives blocks below it without a path to a root of history. That was so in 0.4.0.
+
+**Tests.** `lost_volumes_hide_no_earlier_one_…` in [`history.rs`](../../crates/cli/tests/program/committee/history.rs) runs real processes, and fails without the fix. [The archive's](../../crates/archive/tests/archive/vouching.rs) try the thresholds with liars, and [the store's](../../crates/store/tests/store/history.rs) `…_vouched_block_…` try forged logs and false words.

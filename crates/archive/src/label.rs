@@ -60,8 +60,8 @@ impl Label {
         cx.disk.append(volume, &[&label[..], &hash.0, &length.to_le_bytes()].concat())
     }
 
-    /// The file may have been written under any of our member's keys. One whose blocks are not the chain's counts as damaged.
-    pub(crate) fn read(terms: &Terms, disk: &dyn Disk, volume: Volume) -> Result<Self, Flaw> {
+    /// The file may have been written under any of our member's keys.
+    pub(crate) fn read_as_written(terms: &Terms, disk: &dyn Disk, volume: Volume) -> Result<Self, Flaw> {
         let size = Some(disk.size(volume).ok_or(Flaw::Unread)?).filter(|&it| it > 0).ok_or(Flaw::Missing)?;
         let end = size.checked_sub(FOOT_BYTES as u64).ok_or(Flaw::Damaged)?;
         let foot = disk.read(volume, end, FOOT_BYTES).ok_or(Flaw::Unread)?;
@@ -70,7 +70,12 @@ impl Label {
         let start = end.checked_sub(length.into()).filter(|_| length as usize <= most);
         let label = disk.read(volume, start.ok_or(Flaw::Damaged)?, length as usize).ok_or(Flaw::Unread)?;
         let writer = terms.own_ids.iter().find(|&&id| checksum(terms, id, volume, &label) == hash);
-        let label = writer.and_then(|&writer| Self::decode(&label, writer).ok()).ok_or(Flaw::Damaged)?;
+        writer.and_then(|&writer| Self::decode(&label, writer).ok()).ok_or(Flaw::Damaged)
+    }
+
+    /// The same, but one whose blocks are not the chain's counts as damaged.
+    pub(crate) fn read(terms: &Terms, disk: &dyn Disk, volume: Volume) -> Result<Self, Flaw> {
+        let label = Self::read_as_written(terms, disk, volume)?;
         let manifest = &label.catalogue.manifest;
         let is_true = disk.is_true(manifest.headers.last().ok_or(Flaw::Damaged)?).ok_or(Flaw::Untied)?;
         // One that was coded across a leap may begin with other blocks than it ends with.

@@ -55,13 +55,14 @@ mod shelf;
 mod silence;
 mod stock;
 mod ties;
+mod vouching;
 
 pub use archivist::{Archivist, Borrower, Setup};
 pub use code::Code;
 pub use context::{Volume, volume_blocks};
 pub use dealer::{Dealer, Table};
 pub use io::{Answer, Counter, Disk, Outlook, Output, Question, Sample, Space};
-pub use message::{Custody, Finding, Grade, Message, Parcel, Standing, Word};
+pub use message::{Custody, Finding, Grade, Message, Parcel, Standing, Testimony, Word};
 pub use policy::{
     CHUNK_BYTES, DEFAULT_RETAINED_BLOCKS, HOLDING_PERCENT, MAX_QUESTIONS, MOST_ADOPTED_RANGES,
     MOST_EXTRA_RUNS, OFFERED_VOLUMES, check_retention,

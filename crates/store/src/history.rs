@@ -6,7 +6,9 @@
 //!
 //! **Neighbouring leaves are always parent and child,** for a leaf is put above another only with the header that shows it. So the
 //! leaves from the tip down to the first gap are the chain's. Those beneath a leap's gap may be retired keys' forgeries, and the
-//! tree forgets all that it has when it finds that they are.
+//! tree forgets all that it has when it finds that they are. Below a gap that cannot be closed, a [`Vouched`] block stands for the tip.
+
+mod vouched;
 
 use std::fs::File;
 use std::os::unix::fs::FileExt;
@@ -18,6 +20,7 @@ use tidewater_chain::{
     BlockId, Chain, Hash, Header, Height, HistoryPath, HistoryPeaks, Subtree, epoch_of, history_leaf, merkle,
 };
 
+pub use self::vouched::Vouched;
 use crate::Archive;
 use crate::error;
 use crate::files::{open_or_create, write_over};
@@ -29,6 +32,17 @@ const NODE_BYTES: usize = size_of::<Node>() + CHECKSUM_BYTES;
 
 /// So many leaves are filled in before the nodes above them.
 const RUN: usize = 1024;
+
+/// How far the tree has been filled in.
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+pub enum Filling {
+    /// There is more to do at once.
+    More,
+    /// It has no gap.
+    Done,
+    /// The leaf at this height takes a header that is not to be had: its own, or its child's.
+    Stuck(Height),
+}
 
 #[derive(Clone, Copy, BorshSerialize, BorshDeserialize)]
 struct Node {
@@ -184,7 +198,10 @@ impl HistoryFile {
     }
 
     /// A block whose leaf is missing while the next one's is here, between two such blocks.
-    fn end_of_run(&self, mut missing: Height, mut held: Height) -> Height {
+    fn end_of_run(&self, mut missing: Height, top: Height) -> Height {
+        // A near one, for a lost volume's gap may lie between.
+        let mut above = (0..Height::BITS - 1).map(|level| missing + (1 << level)).take_while(|&it| it < top);
+        let mut held = above.find(|&it| self.block_hash(it).is_some()).unwrap_or(top);
         while held - missing > 1 {
             let middle = missing.midpoint(held);
             *if self.block_hash(middle).is_some() { &mut held } else { &mut missing } = middle;
@@ -203,7 +220,11 @@ impl Archive {
     /// The same, unless retired keys may have forged it.
     pub fn tied_hash(&self, chain: &Chain, height: Height) -> Option<Hash> {
         let hash = self.block_hash(height)?;
-        (!has_retirement(chain) || height > self.last_untied(chain)).then_some(hash)
+        (!has_retirement(chain) || self.is_tied(chain, height)).then_some(hash)
+    }
+
+    fn is_tied(&self, chain: &Chain, height: Height) -> bool {
+        height > self.last_untied(chain) || self.reader.history.is_vouched(height, self.leaps().base)
     }
 
     /// The highest block from before the last leap that no hashes tie to the present, or 0. A block that a committee has certified
@@ -241,7 +262,7 @@ impl Archive {
         match self.tied_hash(chain, height) {
             Some(hash) => Some(hash == header.id(&self.reader.history.chain_id).hash),
             None if is_retired && height <= self.leaps.lock().base => {
-                if height > self.last_untied(chain) {
+                if self.is_tied(chain, height) {
                     *self.reader.history.missed.lock() = Some(height);
                 }
                 None
@@ -272,38 +293,57 @@ impl Archive {
 
     /// Fills the tree in from the top down, for about the time of `budget`. Each header is checked against the hash that its
     /// child has given, so the `other` headers, of blocks that the log has dropped, may be from anywhere.
-    ///
-    /// Says whether there is more to do at once: not if the tree is whole, or a header is not to be had.
-    pub fn fill_history(&self, budget: Duration, mut other: impl FnMut(Height) -> Option<Header>) -> bool {
-        let (history, tip, began) = (&self.reader.history, self.reader.tip(), Instant::now());
+    pub fn fill_history(&self, budget: Duration, other: impl FnMut(Height) -> Option<Header>) -> Filling {
+        let tip = self.reader.tip();
         if tip.height > 0 {
-            history.add_header(&tip);
+            self.reader.history.add_header(&tip);
         }
-        while let Some(gap) = history.gap(tip.height) {
+        self.fill_down_from(tip.height, budget, other)
+    }
+
+    /// The header with this `hash`, from the log or else an `other`.
+    fn find_header(
+        &self,
+        height: Height,
+        hash: Hash,
+        other: &mut impl FnMut(Height) -> Option<Header>,
+    ) -> Option<Header> {
+        let is_it = |it: &Header| it.id(&self.reader.history.chain_id).hash == hash;
+        let logged = self.reader.heights.row(height).ok().flatten().map(|row| row.header);
+        logged.filter(is_it).or_else(|| other(height).filter(is_it))
+    }
+
+    fn fill_down_from(
+        &self,
+        top: Height,
+        budget: Duration,
+        mut other: impl FnMut(Height) -> Option<Header>,
+    ) -> Filling {
+        let (history, began) = (&self.reader.history, Instant::now());
+        let end = || history.last_missing(top).map_or(Filling::Done, Filling::Stuck);
+        while let Some(gap) = history.gap(top) {
             let mut header = |height, hash: Option<Hash>| {
-                let is_it = |it: &Header| Some(it.id(&history.chain_id).hash) == hash;
-                let logged = self.reader.heights.row(height).ok().flatten().map(|row| row.header);
-                let found = logged.filter(is_it).or_else(|| other(height).filter(is_it));
+                let found = hash.and_then(|hash| self.find_header(height, hash, &mut other));
                 history.missed.lock().take_if(|_| found.is_none());
                 found
             };
             for height in (1..=gap).rev().take(RUN).take_while(|&it| history.block_hash(it).is_none()) {
-                let Some(child) = header(height + 1, history.block_hash(height + 1)) else { return false };
+                let Some(child) = header(height + 1, history.block_hash(height + 1)) else { return end() };
                 if !history.has_leaf_below(height) {
                     history.write(leaf_of(height), Node { hash: child.parent.hash, is_whole: true });
                     continue;
                 }
-                let Some(own) = header(height, Some(child.parent.hash)) else { return false };
+                let Some(own) = header(height, Some(child.parent.hash)) else { return end() };
                 if history.add_header(&own) {
-                    return true;
+                    return Filling::More;
                 }
             }
             if history.block_hash(gap).is_none() {
-                return false;
+                return end();
             } else if began.elapsed() >= budget {
-                return true;
+                return Filling::More;
             }
         }
-        false
+        Filling::Done
     }
 }

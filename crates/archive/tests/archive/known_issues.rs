@@ -1,9 +1,7 @@
 //! Bugs that are open. Each test asserts what should hold, and is expected to fail. The README lists them.
 
 use tidewater_archive::{Answer, Message, Parcel, Question};
-use tidewater_chain::Change;
 
-use crate::absences::grow;
 use crate::world::World;
 
 /// Liars with 19% say nothing, and 2% is down.
@@ -54,31 +52,4 @@ fn an_old_block_comes_through_queues_that_drop_every_long_answer() {
     };
     assert!(is_given(50), "far worse than is known: not even a small block comes");
     assert!(is_given(2_000), "the old block does not get through short queues");
-}
-
-/// Three of four have moved to new disks with their shares. Their trees of history cannot pass the second volume, which all have lost.
-#[test]
-#[should_panic(expected = "the intact volume is hidden")]
-fn a_lost_volume_hides_no_earlier_one_after_leaps() {
-    let mut world = World::sharded(&[25; 4], &[2; 8]);
-    grow(&mut world, 0);
-    world.change(vec![Change::SetStake { member: 0, stake: 26 }]);
-    world.test.chain.on_begun(1);
-    grow(&mut world, 0);
-    world.members.iter_mut().for_each(|it| _ = it.disk.files.remove(&1));
-    (0..4).for_each(|id| world.start(id));
-    let is_given = |world: &mut World| {
-        (0..3).any(
-            |_| matches!(world.ask(3, Question::Block(1)), Answer::Block(it, _) if it == *world.block(1)),
-        )
-    };
-    assert!(is_given(&mut world), "far worse than is known: it takes no leap");
-    for id in 0..3 {
-        let files = world.members[id].disk.files.clone();
-        world.replace_disk(id);
-        (world.members[id].disk.files, world.members[id].disk.untied_below) = (files, 8);
-    }
-    world.start(3);
-    world.run_for(10.0);
-    assert!(is_given(&mut world), "the intact volume is hidden");
 }

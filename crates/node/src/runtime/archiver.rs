@@ -5,7 +5,7 @@ use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result};
 use tidewater_archive::{self as archive, Answer, Archivist, Outlook, Output, Question, Setup, Stock};
-use tidewater_chain::{BlockId, Header, Height, Priority, Recipients, ValidatorId};
+use tidewater_chain::{BlockId, Height, Priority, Recipients, ValidatorId};
 use tidewater_ledger::FairQueue;
 use tidewater_server::PATIENCE;
 use tidewater_store::Room;
@@ -13,6 +13,7 @@ use tidewater_validator::{Event, Message, Time};
 use tokio::sync::oneshot;
 
 use super::disk::Task;
+use super::history_filler::HistoryFiller;
 use super::holdings::Holdings;
 use super::mailbox::Mailbox;
 use super::{Handle, reader};
@@ -25,8 +26,7 @@ const MAX_QUESTIONS: usize = 64;
 /// A chain that damage has cut short, and that stands for this long, may be waiting for a block that nobody has whole.
 const CUT_OFF_PATIENCE: Duration = Duration::from_millis(500);
 
-/// The tree of history is filled in for so long at a time, with such pauses. That is a fifth of the thread at most.
-const HISTORY_WORK: Duration = Duration::from_millis(10);
+/// The tree of history is filled in with such pauses. It then takes a fifth of the thread at most.
 const HISTORY_PAUSE: Duration = Duration::from_millis(40);
 /// The core is told its peaks this often.
 const HISTORY_REPORT_INTERVAL: Duration = Duration::from_secs(1);
@@ -134,6 +134,7 @@ impl Archiver {
         let mut worker =
             Worker { archivist, disk, wrap, replies: BTreeMap::new(), tickets: 0, out: Vec::new() };
         let (mut standing, mut next_fill, mut next_report) = ((0, started), started, started);
+        let mut filler = HistoryFiller::default();
         loop {
             let (mut messages, mut questions, mut damaged, mut errand) = (Vec::new(), Vec::new(), None, None);
             let take = |queues: &mut Queues| {
@@ -156,7 +157,7 @@ impl Archiver {
             damaged.inspect(|&block| worker.mend(now(), block));
             worker.look_for_damage(now(), &mut standing);
             if Instant::now() >= next_fill {
-                let is_busy = worker.fill_history(now());
+                let is_busy = filler.turn(now(), (&mut worker.archivist, &mut worker.disk), &mut worker.out);
                 next_fill = Instant::now() + if is_busy { HISTORY_PAUSE } else { HISTORY_REPORT_INTERVAL };
             }
             if Instant::now() >= next_report {
@@ -230,22 +231,6 @@ impl Worker<'_> {
         {
             self.archivist.piece_together(now, header);
         }
-    }
-
-    /// Says whether it has more to do, or awaits headers.
-    fn fill_history(&mut self, now: Time) -> bool {
-        let (archive, mut headers, mut is_waiting) = (&self.disk.node.archive, Vec::<Header>::new(), false);
-        let has_more = archive.fill_history(HISTORY_WORK, |height| {
-            if headers.iter().all(|it| it.height != height) {
-                if let Some(header) = self.disk.candidate_header(height) {
-                    return Some(header);
-                }
-                headers = self.archivist.fetch_headers(now, &mut self.disk, height, &mut self.out);
-                is_waiting = headers.is_empty();
-            }
-            headers.iter().find(|it| it.height == height).copied()
-        });
-        has_more || is_waiting
     }
 
     fn obey(&mut self) {

@@ -66,8 +66,9 @@ impl Upkeep {
     /// A follower has only its log to do that from. A validator's archivist has more, and does it there.
     async fn fill_history(&self) -> Option<()> {
         while self.node.backend.is_follower() {
-            let has_more = self.read(|archive| archive.fill_history(HISTORY_WORK, |_| None)).await?;
-            sleep(if has_more { 4 * HISTORY_WORK } else { FIRST_REST }).await;
+            let filling = self.read(|archive| archive.fill_history(HISTORY_WORK, |_| None)).await?;
+            sleep(if filling == tidewater_store::Filling::More { 4 * HISTORY_WORK } else { FIRST_REST })
+                .await;
         }
         None
     }

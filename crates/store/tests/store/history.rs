@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use tidewater_chain::testing::{TestChain, history_proof};
 use tidewater_chain::*;
-use tidewater_store::{Archive, Opened};
+use tidewater_store::{Archive, Filling, Opened, Vouched};
 
 use crate::bad_sectors::spoil;
 use crate::world::{World, append};
@@ -56,7 +56,8 @@ impl Case {
     }
 
     fn fill(&self, archive: &Archive, other: impl Fn(Header) -> Option<Header>) {
-        while archive.fill_history(Duration::ZERO, |height| other(self.headers[height as usize - 1])) {}
+        let header = |height| other(self.headers[height as usize - 1]);
+        while archive.fill_history(Duration::ZERO, header) == Filling::More {}
     }
 }
 
@@ -191,4 +192,74 @@ fn true_peaks_take_the_place_of_forged_ones() {
     let (mut store, _) = misled(&case, &before, 600);
     append(&mut store, &[Record::History(case.world.peaks(700))]);
     assert_eq!(store.archive.history_peaks(), Some(case.world.peaks(700)));
+}
+
+/// No header of the blocks 401 to 464 is to be had.
+fn all_but_a_volume(header: Header) -> Option<Header> {
+    Some(header).filter(|it| !(401..=464).contains(&it.height))
+}
+
+impl Case {
+    fn fill_below(&self, archive: &Archive, vouched: Vouched) {
+        let header = |height| all_but_a_volume(self.headers[height as usize - 1]);
+        while archive.fill_history_below(vouched, Duration::ZERO, header) == Filling::More {}
+    }
+
+    fn vouched(&self, height: Height) -> Vouched {
+        Vouched { height, hash: self.world.block(height).id().hash, base: 700 }
+    }
+}
+
+#[test]
+fn a_vouched_block_ties_those_below_a_lost_volume_and_no_others() {
+    for is_forged in [false, true] {
+        for last in [300, 399, 400, 420] {
+            let (case, before) = (Case::new(), World::new(last, u64::from(is_forged)));
+            let (store, chain) = misled(&case, &before, last);
+            let verdict = |archive: &Archive, height| archive.is_true(&chain, before.block(height).header());
+            case.fill(&store.archive, all_but_a_volume);
+            assert_eq!(verdict(&store.archive, 5), None);
+            case.fill_below(&store.archive, case.vouched(400));
+            drop(store);
+            let store = before.open();
+            assert_eq!(verdict(&store.archive, 5), Some(!is_forged), "{is_forged} {last}");
+            let tied = [400, 401, 420].map(|it| store.archive.tied_hash(&chain, it));
+            assert_eq!(tied, [Some(case.vouched(400).hash), None, None], "{is_forged} {last}");
+        }
+    }
+}
+
+/// The word may have been that of retired keys.
+#[test]
+fn a_vouched_block_counts_only_until_the_next_leap() {
+    let (case, before) = (Case::new(), World::new(300, 0));
+    let (mut store, chain) = misled(&case, &before, 300);
+    case.fill(&store.archive, all_but_a_volume);
+    case.fill_below(&store.archive, case.vouched(400));
+    assert!(store.archive.tied_hash(&chain, 5).is_some());
+    let mut ledger = World::new(0, 0).open().ledger;
+    (1..=900).for_each(|height| ledger.finalize(case.world.block(height)).unwrap());
+    store.log.leap(ledger.snapshot(), None).unwrap();
+    case.fill(&store.archive, all_but_a_volume);
+    case.fill_below(&store.archive, case.vouched(400));
+    assert_eq!(store.archive.tied_hash(&chain, 5), None);
+    case.fill_below(&store.archive, Vouched { base: 900, ..case.vouched(400) });
+    assert!(store.archive.tied_hash(&chain, 5).is_some());
+}
+
+#[test]
+fn a_falsely_vouched_block_gives_way_to_headers_and_to_a_later_word() {
+    for has_headers in [false, true] {
+        let (case, before) = (Case::new(), World::new(400, 1));
+        let (store, chain) = misled(&case, &before, 400);
+        let verdict = || store.archive.is_true(&chain, before.block(5).header());
+        case.fill(&store.archive, all_but_a_volume);
+        case.fill_below(&store.archive, Vouched { hash: before.block(400).id().hash, ..case.vouched(400) });
+        assert_eq!(verdict(), Some(true));
+        match has_headers {
+            true => case.fill(&store.archive, Some),
+            false => case.fill_below(&store.archive, case.vouched(400)),
+        }
+        assert_eq!(verdict(), Some(false));
+    }
 }

@@ -134,3 +134,44 @@ fn a_chain_whose_validators_have_lost_old_headers_is_not_moved_to_protocol_3_unt
     eventually("another has the history", || chain.status(1)["lacks_history"] == false);
     chain.enact();
 }
+
+/// Every file of two volumes is lost after a change of stake, and then all move to new disks with their shares.
+#[test]
+fn lost_volumes_hide_no_earlier_one_from_validators_that_have_joined_by_snapshots() {
+    let mut chain = Chain::prepare_with(&[25; 4], 0, "--replay-window 12");
+    chain.all().for_each(|id| chain.keep_few_blocks(id));
+    chain.launch();
+    eventually("a few volumes", || chain.height(0) > Some(30));
+    chain.propose("--stake v0=26", chain.all());
+    let boundary = chain.enact();
+    chain.votes_in(1, chain.all());
+    eventually("all drop the first epoch", || {
+        chain.all().all(|id| chain.metric(id, "first_whole_height") > boundary as f64)
+    });
+    // Each is in the volume below a lost one.
+    let intact = [6, 15].map(|height| (height, chain.header(0, height)));
+    let all_give_them = |chain: &Chain| {
+        for (height, header) in &intact {
+            chain.all().for_each(|id| assert_eq!(chain.header(id, *height), *header));
+        }
+    };
+    chain.kill(chain.all());
+    chain.each(chain.all(), "rm v#/data/shares/000000/00000000[25]");
+    chain.start(chain.all());
+    chain.goes_on();
+
+    for id in chain.all() {
+        chain.kill(id..id + 1);
+        chain.each(id..id + 1, "find v#/data -mindepth 1 -maxdepth 1 ! -name shares -exec rm -r {} +");
+        chain.start(id..id + 1);
+        chain.votes_in(1, chain.all());
+        assert!(chain.metric(id, "snapshots_joined_total") > 0.);
+    }
+    all_give_them(&chain);
+
+    // So nobody has tied them, as in folders that have leapt under release 0.4.0.
+    chain.kill(chain.all());
+    chain.each(chain.all(), "rm v#/data/history");
+    chain.start(chain.all());
+    all_give_them(&chain);
+}
