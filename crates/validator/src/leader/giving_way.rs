@@ -8,6 +8,7 @@ use std::time::Duration;
 
 use tidewater_chain::{Header, Slot, Window};
 
+use super::reserve::without_reserve;
 use crate::context::Context;
 use crate::flow::Shape;
 use crate::policy::leader::{COMPARED_BLOCKS, SLOW_PERCENT, UNLOADED_ONE_IN};
@@ -15,7 +16,7 @@ use crate::{Counter, Note, Time};
 
 #[derive(Debug, Default)]
 pub(super) struct GivingWay {
-    /// The sizes of the other leaders' latest final blocks, since the last stall.
+    /// The sizes of the other leaders' latest final blocks, since the last stall. Nobody is slow for leaving the reserve unused.
     others: VecDeque<usize>,
     final_at: Time,
     window: Option<Window>,
@@ -28,7 +29,7 @@ impl GivingWay {
         }
         if cx.chain.leader(header.slot) != cx.me {
             self.others.truncate(COMPARED_BLOCKS - 1);
-            self.others.push_front(header.transfers as usize);
+            self.others.push_front(without_reserve(cx.rules(), header.transfers as usize));
         }
     }
 
@@ -49,7 +50,7 @@ impl GivingWay {
             return;
         };
         let theirs = match best {
-            _ if best < tried / UNLOADED_ONE_IN => shape.limit,
+            _ if best < tried / UNLOADED_ONE_IN => without_reserve(cx.rules(), shape.limit),
             _ if shape.is_own_limit => best,
             _ => best.min(shape.limit),
         };
@@ -103,6 +104,12 @@ mod tests {
         assert!(gives_way(loaded, 6_000, 6_000, true), "its own limit is as slow");
         assert!(gives_way(Some((0, 400)), 6_000, 24_000, false), "others have had no load");
         assert!(!gives_way(loaded, 15_000, 24_000, false));
+    }
+
+    #[test]
+    fn a_leader_is_not_slow_for_leaving_the_reserve_unused() {
+        assert!(!gives_way(Some((32_000, 400)), 15_000, 32_000, false));
+        assert!(!gives_way(Some((0, 400)), 15_000, 32_000, false));
     }
 
     #[test]
