@@ -89,7 +89,7 @@ impl TimeRule {
             leap_support = count_window(leap_support, skipped, is_for);
             if leap_support == 0 {
                 (leap_ms, leap_support) = (leader_ms, 1);
-                is_back = self.may_leap_back() && leader_ms + 2 * self.far_ms() < unix_ms;
+                is_back = self.may_leap_back() && leader_ms + self.longest_stand_ms() < unix_ms;
             } else if leap_support >= LEAP_SUPPORT {
                 unix_ms = if is_back { leap_ms } else { unix_ms.max(leap_ms) };
                 (leap_ms, leap_support) = (0, 0);
@@ -99,6 +99,11 @@ impl TimeRule {
             (leap_ms, leap_support) = (0, 0);
         }
         BlockTime { unix_ms, leader_ms, leap_ms, leap_support }
+    }
+
+    /// A time that is up to this far ahead of the clocks stands still until they reach it. One that is further ahead leaps back.
+    pub fn longest_stand_ms(&self) -> u64 {
+        2 * self.far_ms()
     }
 
     /// A clock is for a leap back only if it is less than this far past it, and such a leap is over twice as long. So a right

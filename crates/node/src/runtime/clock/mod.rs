@@ -71,6 +71,7 @@ pub(crate) struct Clock {
     chain_ms: Option<UnixMs>,
     /// Only where the chain's time cannot leap back.
     ceiling: Option<Ceiling>,
+    longest_stand_ms: u64,
     was_synchronized: bool,
     has_warned: bool,
 }
@@ -86,6 +87,7 @@ impl Clock {
             agreed: None,
             chain_ms: None,
             ceiling,
+            longest_stand_ms: rule.longest_stand_ms(),
             was_synchronized: false,
             has_warned: false,
         }
@@ -94,6 +96,7 @@ impl Clock {
     /// Takes the rule of the present epoch.
     pub(super) fn follow(&mut self, rule: TimeRule) {
         self.ceiling.take_if(|_| rule.may_leap_back());
+        self.longest_stand_ms = rule.longest_stand_ms();
     }
 
     /// The time, when the last final block is dated `chain_ms`.
@@ -129,7 +132,8 @@ impl Clock {
             (Some(_), _) if is_back => fits_chain || lasted >= Ceiling::DOUBT_OF_JUMP_BACK,
             (Some(_), _) => fits_chain || setting == capped,
             (None, None) => {
-                let was_wrong = believed + up + NEAR_MS < i128::from(chain_ms);
+                // A right clock is behind a time that stands. It is never for long behind one that will leap back.
+                let was_wrong = believed + up + i128::from(self.longest_stand_ms) < i128::from(chain_ms);
                 was_wrong || fits_chain || (setting - first).abs() <= WAVER_MS || lasted >= DOUBT
             }
             (None, Some(agreed)) => {

@@ -81,6 +81,15 @@ fn after_an_outage_a_jump_ahead_is_believed_only_once_it_has_lasted_two_minutes(
     assert_eq!(errors_under(2, looks), [0, 0, 0, DAY]);
 }
 
+/// Fast clocks have been set right and their validators restarted, so the chain's time stands until they reach it.
+#[test]
+fn a_jump_past_a_time_that_stands_ahead_is_believed_only_once_it_has_lasted_two_minutes() {
+    for ahead in [200, 1_150] {
+        let looks = [(0, 0, ahead), (3, DAY, ahead - 3), (122, DAY, ahead - 122), (123, DAY, ahead - 123)];
+        assert_eq!(errors_under(2, looks), [0, 0, 0, DAY]);
+    }
+}
+
 /// A known issue. No reading tells this from such a jump.
 #[test]
 #[should_panic(expected = "left: [-7200, -7200, 0]")]
