@@ -891,3 +891,7 @@ The first 47 are numbered by their harm, worst first. Those that are still open 
 - [1163. One lost volume hides the history below it after a leap](bugs/bug-1163-a-lost-volume-hides-earlier-ones.md)
 - [1165. In a stall a follower gave no old block to an impatient reader](bugs/bug-1165-a-survey-ended-with-its-reader.md)
 - [1166. A test removed the anchor of a validator that still ran](bugs/bug-1166-a-test-removed-a-running-validators-anchor.md)
+- [1078. Slow disks at a minority choked the chain](bugs/bug-1078-slow-disks-choke-the-chain.md)
+- [1231. A false jump of the clock was believed while the chain's time stood ahead](bugs/bug-1231-a-jump-while-the-time-stands.md)
+- [1232. `renew` called the program's own answer forged](bugs/bug-1232-renew-called-an-answer-forged.md)
+- [1233. A request that is made at a stale node has already expired](bugs/bug-1233-a-request-from-an-old-height.md)
