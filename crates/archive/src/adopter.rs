@@ -87,16 +87,14 @@ impl Adopter {
             debt.filter(|_| !self.was_owed).or_else(awaited).or(debt)
         })?;
         let volume = self.maker.volume();
-        self.maker.owed = volume.and_then(|it| owed.get(&it)).cloned().unwrap_or_default();
+        self.maker.owed = volume.and_then(|it| owed.get(&it)).map(|it| it.shards.clone()).unwrap_or_default();
         self.was_owed = volume.map_or(self.was_owed, |it| owed.contains_key(&it));
         let is_whole = self.maker.volume().is_some_and(|it| *cx.terms.heights(it).start() >= cx.disk.first());
         let rate = if is_whole { cx.terms.chain.scaled(CODING_RATE) } else { LEAST_REMAKING_RATE };
         let is_made = self.maker.step(cx, library, rate)?.is_some();
-        if let Some(volume) = volume.filter(|_| is_made)
-            && let Some(shards) = self.census.owed.get(&volume)
-            && shards.is_subset(&library.shelf.held(cx, volume))
-        {
-            library.shelf.count(volume);
+        if let Some(volume) = volume.filter(|_| is_made) {
+            let held = library.shelf.held(cx, volume);
+            self.census.settle(&mut library.shelf, volume, &held);
         }
         library.shelf.adopting = self.maker.volume();
         Ok(())

@@ -2,23 +2,27 @@
 //!
 //! A file that was there at the start may be an old copy, and one that was remade has only the shards that are due. So each is
 //! **uncounted**, and we are not whole, until peers have been heard about it. One poll settles all the volumes for which under a
-//! fifth of the stake has adopted anything. Each of the others takes a roll call, and perhaps an adoption.
+//! fifth of the stake has adopted anything, and more than can be excused has not. Each of the others takes a roll call, and perhaps
+//! an adoption. One that may rest on adopted shards stays uncounted while more are absent than can be excused.
 //!
 //! What is counted while over a fifth is silent is counted again when one of those speaks, for it may have known better.
 
+use std::collections::btree_map::Entry;
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::ops::Range;
 
 use rand::Rng;
-use tidewater_chain::{Committee, ValidatorId, ValidatorSet, quorum};
+use tidewater_chain::{Committee, Stake, ValidatorId, ValidatorSet, quorum};
 use tidewater_rotor::Time;
 
 use crate::context::Context;
 use crate::library::Library;
-use crate::policy::{HOLDING_PERCENT, LEAST_HEARD_PERCENT, PATIENCE, RESPITE};
+use crate::policy::{HOLDING_PERCENT, LEAST_HEARD_PERCENT, MOST_EXCUSED_PERCENT, PATIENCE, RESPITE};
 use crate::poll::{Poll, percent};
 use crate::ranges::is_among;
+use crate::roll::Debt;
 use crate::shelf::Shelf;
+use crate::silence::outlasts_alone;
 use crate::{Message, ShareId, Volume};
 
 /// What a peer has said of the volumes for which it has adopted shards.
@@ -42,9 +46,15 @@ impl Count {
         self.reports.iter().filter(move |it| test(it.1)).map(|it| *it.0)
     }
 
-    /// The volumes that a fifth of `committee` names, as rising ranges. Those who have not told count for all, if any `may_have`.
-    fn named_by(&self, committee: &Committee, may_have: bool) -> Vec<Range<Volume>> {
-        let (mut steps, all) = (BTreeMap::<Volume, i128>::new(), 0..Volume::MAX);
+    /// The volumes for which the stake that names them `is_enough`, as rising ranges. Those who have not told count for all, if any
+    /// `may_have`.
+    fn named_by(
+        &self,
+        committee: &Committee,
+        may_have: bool,
+        is_enough: impl Fn(Stake) -> bool,
+    ) -> Vec<Range<Volume>> {
+        let (mut steps, all) = (BTreeMap::from([(0, 0_i128), (Volume::MAX, 0)]), 0..Volume::MAX);
         for (&peer, report) in &self.reports {
             let ranges = match report {
                 Report::Told(ranges) => &ranges[..],
@@ -59,7 +69,7 @@ impl Count {
         let (mut stake, mut named) = (0, Vec::new());
         for ((&start, step), &end) in steps.iter().zip(steps.keys().skip(1)) {
             stake += step;
-            named.extend(committee.reaches(stake as u64, quorum::SOME_HONEST).then_some(start..end));
+            named.extend(is_enough(stake as Stake).then_some(start..end));
         }
         named
     }
@@ -96,7 +106,7 @@ pub(crate) struct Census {
     /// The volumes whose rolls are yet to be called, each with whether an honest peer has surely adopted for it.
     suspects: VecDeque<(Volume, bool)>,
     /// The shards that we are to adopt for the next few.
-    pub(crate) owed: BTreeMap<Volume, BTreeSet<ShareId>>,
+    pub(crate) owed: BTreeMap<Volume, Debt>,
 }
 
 impl Census {
@@ -159,12 +169,21 @@ impl Census {
         {
             return;
         }
-        let [sure, possible] = [false, heard < HOLDING_PERCENT].map(|it| count.named_by(committee, it));
-        // While the silent hold a hand-over up, blocks go on shards that were to be handed on, and nobody names those.
-        let is_held_up = heard < HOLDING_PERCENT && terms.era().present == terms.era().latest;
+        let has_honest = |stake| committee.reaches(stake, quorum::SOME_HONEST);
+        let peers: Stake = count.those(|_| true).map(|it| committee.stake(it)).sum();
+        // Those who do not name a volume may be the very ones who were excused.
+        let is_unrefuted = |stake| {
+            !committee.exceeds(peers - stake, MOST_EXCUSED_PERCENT) && !outlasts_alone(committee, terms.me)
+        };
+        let sure = count.named_by(committee, false, has_honest);
+        let possible =
+            count.named_by(committee, heard < HOLDING_PERCENT, |it| has_honest(it) || is_unrefuted(it));
         self.provisional.note(library.shelf.uncounted().iter().copied(), committee, &answered);
-        library.shelf.count_all_but(|volume| {
-            is_among(&possible, volume) || (is_held_up && terms.layout(volume).keepers.len() > 1)
+        // Until a hand-over ends, blocks go and stay on shards that were to be handed on, and nobody names those.
+        let has_begun = terms.era().present == terms.era().latest;
+        library.shelf.count_all_but(|volume, lacks_former| {
+            let is_handing_on = has_begun && terms.layout(volume).keepers.len() > 1;
+            is_among(&possible, volume) || (is_handing_on && (lacks_former || heard < HOLDING_PERCENT))
         });
         // The volumes are taken up from a new place each time, so that those which cannot be adopted hold up no others.
         self.suspects = library.shelf.uncounted().iter().map(|&it| (it, is_among(&sure, it))).collect();
@@ -194,9 +213,21 @@ impl Census {
             }
             match owed {
                 None => self.suspects.push_front((volume, is_sure)),
-                Some(shards) if shards.is_subset(&held) => library.shelf.count(volume),
-                Some(shards) => _ = self.owed.insert(volume, shards),
+                Some(debt) => {
+                    self.owed.insert(volume, debt);
+                    self.settle(&mut library.shelf, volume, &held);
+                }
             }
+        }
+    }
+
+    /// Ends our debt for `volume`, if the shards that are `held` cover it. Unless that was all, the next count takes it up again.
+    pub(crate) fn settle(&mut self, shelf: &mut Shelf, volume: Volume, held: &BTreeSet<ShareId>) {
+        if let Entry::Occupied(debt) = self.owed.entry(volume)
+            && debt.get().shards.is_subset(held)
+            && debt.remove().is_all
+        {
+            shelf.count(volume);
         }
     }
 }

@@ -15,12 +15,26 @@ use crate::audit::Auditor;
 use crate::context::{Context, Terms};
 use crate::layout::{Adoptions, Layout};
 use crate::policy::{
-    ANSWERING_PERCENT, HOLDING_PERCENT, LEAST_HEARD_PERCENT, MOST_EXCUSED_PERCENT, RESPITE, TIMEOUT,
+    ANSWERING_PERCENT, HOLDING_PERCENT, LEAST_ADOPTING_PERCENT, LEAST_HEARD_PERCENT, RESPITE, TIMEOUT,
 };
 use crate::poll::{Poll, calling_time, percent};
 use crate::run::Source;
-use crate::silence::outlasts_losses;
+use crate::silence::{outlasts_alone, outlasts_losses};
 use crate::{Finding, Message, Run, ShareId, Volume, Word, volume_blocks};
+
+/// The shards that we must add to our file of a volume.
+#[derive(Clone)]
+pub(crate) struct Debt {
+    pub(crate) shards: BTreeSet<ShareId>,
+    /// Whether the file then has all that others rely on. Otherwise too few have answered to tell.
+    pub(crate) is_all: bool,
+}
+
+impl Debt {
+    fn none(is_all: bool) -> Self {
+        Self { shards: BTreeSet::new(), is_all }
+    }
+}
 
 pub(crate) struct Roll {
     layout: Arc<Layout>,
@@ -121,7 +135,7 @@ impl Roll {
         let part = percent(self.layout.latest().1, holders.keys().copied());
         part >= HOLDING_PERCENT
             || (!adoptions.is_empty()
-                && part >= 100 - MOST_EXCUSED_PERCENT
+                && part >= LEAST_ADOPTING_PERCENT
                 && outlasts_losses(&self.layout, adoptions, &holders))
     }
 
@@ -132,16 +146,19 @@ impl Roll {
     ///
     /// Otherwise they are our part of the absent members' shards, and as many that nobody else has. Those are
     /// the same, unless others were absent when the rest adopted theirs.
+    ///
+    /// If more are absent than can be excused, the blocks went on the word of some of them. Nothing tells which shards those have, so
+    /// we take only a stopgap.
     pub(crate) fn owed(
         &self,
         cx: &Context,
         (ours, held): (Finding, &BTreeSet<ShareId>),
         is_sure: bool,
-    ) -> Option<BTreeSet<ShareId>> {
+    ) -> Option<Debt> {
         let (layout, me, committee) = (&self.layout, cx.terms.me, self.layout.latest().1);
         let claimants = ValidatorSet::from_iter(self.claimants(cx.terms, ours));
         if percent(committee, claimants.iter()) >= HOLDING_PERCENT {
-            return Some(BTreeSet::new());
+            return Some(Debt::none(true));
         }
         let heard = ValidatorSet::from_iter(self.those(|_| true).chain([me]));
         (self.poll.has_waited(cx.now) && self.most(self.those(|_| true).chain([me])) >= LEAST_HEARD_PERCENT)
@@ -154,11 +171,18 @@ impl Roll {
         let holders = claimants.iter().map(|id| (id, if id == me { &own[..] } else { self.extras_of(id) }));
         let adopters = self.extras().map(|it| it.0).filter(|&it| it != me && claimants.contains(it));
         let adopters = BTreeSet::from_iter(adopters);
+        if !is_sure && self.most(adopters.iter().copied()) < quorum::SOME_HONEST {
+            // Those who have adopted nothing come on top of any who let the blocks go on adopted shards.
+            let others = claimants.iter().filter(|&it| it != me && !adopters.contains(&it));
+            let others = others.map(|it| committee.stake(it)).sum();
+            let is_needless = committee.reaches(others, HOLDING_PERCENT - LEAST_ADOPTING_PERCENT);
+            return Some(Debt::none(is_needless || outlasts_alone(committee, me)));
+        }
+        let is_all = percent(committee, present.iter()) >= LEAST_ADOPTING_PERCENT;
         if count >= self.most_extras(me)
-            || !(is_sure || self.most(adopters.iter().copied()) >= quorum::SOME_HONEST)
-            || (count >= part.len() && self.are_enough(&adoptions, holders))
+            || (count >= part.len() && (!is_all || self.are_enough(&adoptions, holders)))
         {
-            return Some(BTreeSet::new());
+            return Some(Debt::none(is_all));
         }
         let table = layout.table(0);
         let due = table.iter().copied().filter(|it| present.contains(it.0));
@@ -169,7 +193,7 @@ impl Roll {
         let mut unheld = Vec::from_iter((first..end).chain(0..first).filter(|it| !had.contains(it)));
         unheld.sort_by_key(|it| !held.contains(it));
         unheld.truncate(part.len());
-        Some(part.into_iter().chain(unheld).collect())
+        Some(Debt { shards: part.into_iter().filter(|_| is_all).chain(unheld).collect(), is_all })
     }
 
     /// Whether those who name this `digest` would decode, if they have all that they may.

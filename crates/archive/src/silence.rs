@@ -53,6 +53,11 @@ impl Silence {
     }
 }
 
+/// Whether `member` has more stake than can be lost, so that its own shards are left and decode.
+pub(crate) fn outlasts_alone(committee: &Committee, member: ValidatorId) -> bool {
+    committee.exceeds(committee.stake(member), HOLDING_PERCENT - DECODING_PERCENT)
+}
+
 /// Whether these `holders` could decode without any of them who have 40% of the stake. Each has what is due to it, and its extras.
 ///
 /// Two who have one shard split its credit, so more shards can give a lower bound. A bound for some of them holds for all. So it is

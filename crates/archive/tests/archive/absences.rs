@@ -136,29 +136,127 @@ fn early_volumes_outlast_losses(world: &World) -> bool {
 }
 
 /// Each founder's part of the newcomer's shards is the very ones that it had to hand on.
-#[test]
-fn shards_that_were_kept_for_a_dead_newcomer_are_remade() {
+fn beside_a_dead_newcomer() -> World {
     let mut world = young(&[30, 24, 16]);
     world.members.iter_mut().for_each(|it| it.disk.room = Height::MAX);
     world.run_for(10.0);
     world.change(vec![admit(3, 30)]);
     world.members.iter_mut().for_each(|it| it.disk.room = 0);
     drop_early_volumes(&mut world);
+    world
+}
+
+#[test]
+fn shards_that_were_kept_for_a_dead_newcomer_are_remade() {
+    let mut world = beside_a_dead_newcomer();
     world.members[0].disk.files.clear();
     world.start(0);
     run_until_whole(&mut world, &[0, 1, 2]);
     assert!(early_volumes_outlast_losses(&world), "it is whole without its adopted shards");
 }
 
-/// With its own stake 48% is heard, of which peers that name the volumes are 18%.
+/// Validator `id` answers again, but gets none of the shards that it lacks.
+fn return_without_shards(world: &mut World, id: usize) {
+    world.members[id].lie = |all| all.retain(|it| !matches!(it, Message::Want { .. } | Message::Appeal));
+    world.replace_disk(id);
+    world.run_for(5.0);
+}
+
 #[test]
-fn an_old_copy_of_the_shares_gets_its_adopted_shards_though_a_peer_is_paused_at_the_start() {
+fn shards_that_were_kept_for_a_newcomer_are_remade_though_it_is_back_without_them() {
+    let mut world = beside_a_dead_newcomer();
+    return_without_shards(&mut world, 3);
+    world.members[0].disk.files.clear();
+    world.start(0);
+    run_until_whole(&mut world, &[0, 1, 2]);
+    assert!(early_volumes_outlast_losses(&world), "it is whole without its adopted shards");
+}
+
+/// The first has put back a copy of its shares from before the last was excused, and is yet to start. Also gives the shards that it had.
+fn with_an_old_copy() -> (World, BTreeSet<ShareId>) {
     let mut world = young(&[30, 22, 18, 30]);
     world.stop(3);
     world.run_for(10.0);
     let copy = world.members[0].disk.files.clone();
     drop_early_volumes(&mut world);
+    let adopted = shards(&world, 0, 0);
     world.members[0].disk.files = copy;
+    (world, adopted)
+}
+
+/// Pauses `peer` for so many `seconds`. If validator `id` says meanwhile that it is whole, it must have the `adopted` shards.
+#[track_caller]
+fn pause_beside(world: &mut World, (id, adopted): (usize, &BTreeSet<ShareId>), peer: usize, seconds: u32) {
+    let paused = world.members[peer].archivist.take();
+    for _ in 0..seconds {
+        world.run_for(1.0);
+        let is_true = world.shortfall(id).is_some() || shards(world, id, 0).is_superset(adopted);
+        assert!(is_true, "it is whole without its adopted shards");
+    }
+    world.members[peer].archivist = paused;
+}
+
+#[test]
+fn an_old_copy_of_the_shares_is_not_whole_while_a_peer_that_knows_better_stays_silent() {
+    for is_the_excused_back in [false, true] {
+        let (mut world, adopted) = with_an_old_copy();
+        is_the_excused_back.then(|| return_without_shards(&mut world, 3));
+        world.start(0);
+        pause_beside(&mut world, (0, &adopted), 1, 150);
+        run_until_whole(&mut world, &[0, 1, 2]);
+        assert!(early_volumes_outlast_losses(&world), "it is whole without its adopted shards");
+    }
+}
+
+#[test]
+fn an_old_copy_of_the_shares_gets_its_adopted_shards_from_a_peer_that_returns_twice() {
+    let (mut world, _) = with_an_old_copy();
+    let paused = world.members[1].archivist.take();
+    world.start(0);
+    for _ in 0..2 {
+        world.run_for(15.0);
+        world.inject(1, 0, Message::HowFar);
+    }
+    world.run_for(15.0);
+    world.members[1].archivist = paused;
+    world.run_for(5.0);
+    run_until_whole(&mut world, &[0, 1, 2]);
+    assert!(early_volumes_outlast_losses(&world), "it is whole without its adopted shards");
+}
+
+#[test]
+fn a_new_disk_is_not_whole_with_a_silent_peers_shards_in_place_of_its_adopted_ones() {
+    let mut world = young(&[20, 15, 15, 15, 15, 20]);
+    [1, 4].into_iter().for_each(|id| world.stop(id));
+    drop_early_volumes(&mut world);
+    for (id, peer) in [(2, 3), (3, 2)] {
+        let adopted = shards(&world, id, 0);
+        world.members[id].disk.files.clear();
+        world.start(id);
+        pause_beside(&mut world, (id, &adopted), peer, 150);
+        run_until_whole(&mut world, &[0, 2, 3, 5]);
+        assert!(early_volumes_outlast_losses(&world), "it is whole without its adopted shards");
+    }
+}
+
+/// Nobody has adopted anything, and the one peer that answers shows that.
+#[test]
+fn a_large_validator_that_restarts_while_a_third_is_down_is_whole() {
+    for stakes in [[40, 30, 30], [34, 33, 33], [70, 5, 25]] {
+        let mut world = young(&stakes);
+        grow(&mut world, 8);
+        world.stop(2);
+        let before = world.members[0].disk.published;
+        world.start(0);
+        run_until_whole(&mut world, &[0]);
+        assert_eq!(world.members[0].disk.published, before);
+    }
+}
+
+/// With its own stake 48% is heard, of which peers that name the volumes are 18%.
+#[test]
+fn an_old_copy_of_the_shares_gets_its_adopted_shards_though_a_peer_is_paused_at_the_start() {
+    let (mut world, _) = with_an_old_copy();
     start_beside_a_paused_peer(&mut world, 0, 1);
     run_until_whole(&mut world, &[0, 1, 2]);
     assert!(early_volumes_outlast_losses(&world), "it is whole without its adopted shards");
@@ -222,15 +320,61 @@ fn each_report(all: &mut [Message], ranges: Option<Vec<std::ops::Range<Volume>>>
 
 #[test]
 fn liars_beside_the_excused_keep_nobody_from_being_whole() {
-    for lie in LIES.into_iter().chain([Vec::clear as fn(&mut _)]) {
-        let mut world = young(&[15, 15, 19, 10, 20, 21]);
-        (0..2).for_each(|id| world.stop(id));
-        grow(&mut world, 8);
-        let before = shards(&world, 3, 0).len();
-        world.members[2].lie = lie;
-        world.replace_disk(3);
+    for lie in LIES {
+        let (mut world, before) = with_a_new_disk_beside_a_liar(lie);
         run_until_whole(&mut world, &[3]);
-        assert!(shards(&world, 3, 0).len() >= before);
+        assert!(shards(&world, 3, 0).len() >= before.len());
+    }
+}
+
+/// Also gives the shards that the old disk had.
+fn with_a_new_disk_beside_a_liar(lie: fn(&mut Vec<Message>)) -> (World, BTreeSet<ShareId>) {
+    let mut world = young(&[15, 15, 19, 10, 20, 21]);
+    (0..2).for_each(|id| world.stop(id));
+    grow(&mut world, 8);
+    let before = shards(&world, 3, 0);
+    world.members[2].lie = lie;
+    world.replace_disk(3);
+    (world, before)
+}
+
+/// It cannot be told from an honest peer that is paused, and has the very shards that seem to be vacant.
+#[test]
+fn a_silent_liar_beside_the_excused_keeps_nobody_from_adopting() {
+    let (mut world, before) = with_a_new_disk_beside_a_liar(Vec::clear);
+    world.run_until(|world| shards(world, 3, 0).len() >= before.len());
+    pause_beside(&mut world, (3, &before), 2, 30);
+    world.members[2].lie = |_| {};
+    run_until_whole(&mut world, &[3]);
+    assert!((0..4).all(|volume| outlasts_losses(&world, volume)));
+}
+
+/// No more are silent than could be excused, so nobody can tell which of them has adopted shards.
+#[test]
+fn disks_that_are_replaced_beside_a_small_silent_peer_outlast_losses_when_it_returns() {
+    for seed in 0..40 {
+        let mut rng = ChaCha8Rng::seed_from_u64(seed);
+        let (dead, mut stakes) = (rng.random_range(21..33), Vec::new());
+        let paused = rng.random_range(1..=33 - dead);
+        while let left @ 1.. = 100 - dead - paused - stakes.iter().sum::<Stake>() {
+            stakes.push(rng.random_range(5..25).min(left));
+        }
+        let places = [rng.random_range(0..=stakes.len()), rng.random_range(0..=stakes.len() + 1)];
+        stakes.insert(places[0], dead);
+        stakes.insert(places[1], paused);
+        let mut world = young(&stakes);
+        world.stop(places[0] + usize::from(places[1] <= places[0]));
+        drop_early_volumes(&mut world);
+        let mut paused = world.members[places[1]].archivist.take();
+        let mut ids = running(&world);
+        ids.shuffle(&mut rng);
+        for &id in ids.iter().filter(|&&it| stakes[it] <= 25) {
+            world.replace_disk(id);
+            run_until_whole(&mut world, &ids);
+            world.members[places[1]].archivist = paused;
+            assert!(early_volumes_outlast_losses(&world), "seed {seed}: {id} of {stakes:?}");
+            paused = world.members[places[1]].archivist.take();
+        }
     }
 }
 
