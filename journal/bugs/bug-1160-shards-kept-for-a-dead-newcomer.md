@@ -11,6 +11,6 @@ We did not have peers name such volumes as adopted. By reading, every ordinary h
 
 **Cost,** not measured: a roll call for each such volume, at each start while a hand-over is held up.
 
-**What is left,** by reading: if the newcomer answers again but has not copied its shards yet, a validator that remakes its own meanwhile takes no roll call.
+**What is left,** by reading: if the newcomer answers again but has not copied its shards yet, a validator that remakes its own meanwhile takes no roll call. That became [bug 1167](bug-1167-whole-while-a-further-peer-is-silent.md).
 
 **The test,** `shards_that_were_kept_for_a_dead_newcomer_are_remade` in [`absences.rs`](../../crates/archive/tests/archive/absences.rs), fails without the fix.

@@ -10,6 +10,6 @@
 
 **Cost,** not measured: one small question to each silent peer in each round. When one returns, the validator is "not whole" for a second, or eight if over a fifth is still silent.
 
-**What is left,** by reading. The validator still says "whole" for as long as that peer stays silent, when over a third of the stake is away. A peer that has returned once causes no further count until the next start, and the list is forgotten at a retirement or a leap.
+**What is left,** by reading. The validator still says "whole" for as long as that peer stays silent, when over a third of the stake is away. A peer that has returned once causes no further count until the next start, and the list is forgotten at a retirement or a leap. That became [bug 1167](bug-1167-whole-while-a-further-peer-is-silent.md).
 
 **The test,** `an_old_copy_of_the_shares_gets_its_adopted_shards_…` in [`absences.rs`](../../crates/archive/tests/archive/absences.rs), fails without the fix.

@@ -1,4 +1,4 @@
-//! Ties the blocks below a lost volume to the present. No headers lead across it, so that takes the present committee's word.
+//! Ties blocks to the present on its committee's word, where no headers lead to them: below a lost volume, and in a stall at a boundary.
 //!
 //! A fifth of the stake that has tied a block includes an honest member. Where all have leapt since the loss, nobody has. Then it
 //! takes 60% with that block in their files, so retired keys must have misled over 40% of the stake, besides the liars.
@@ -6,7 +6,7 @@
 use std::collections::BTreeMap;
 use std::task;
 
-use tidewater_chain::{Hash, Header, Height, Stake, ValidatorId, epoch_of, quorum};
+use tidewater_chain::{Hash, Height, Stake, ValidatorId, quorum};
 use tidewater_rotor::Time;
 
 use crate::context::{Context, held_hash};
@@ -19,7 +19,7 @@ use crate::{Message, Testimony};
 
 /// What we can say of the block at `height`.
 pub(crate) fn testimony(cx: &mut Context, shelf: &mut Shelf, height: Height) -> Option<Testimony> {
-    ((1..=cx.disk.tip()).contains(&height) && !may_be_misled(cx)).then_some(())?;
+    ((1..=cx.disk.tip()).contains(&height) && !cx.disk.may_be_misled()).then_some(())?;
     let (chain_id, volume) = (cx.terms.chain.id(), cx.terms.volume_of(height));
     let hash_in = |label: &Label| {
         let header = label.catalogue.manifest.headers.iter().find(|it| it.height == height)?;
@@ -30,13 +30,6 @@ pub(crate) fn testimony(cx: &mut Context, shelf: &mut Shelf, height: Height) -> 
         matches!(Label::read(cx.terms, cx.disk, volume), Err(Flaw::Untied)).then_some(())?;
         hash_in(&Label::read_as_written(cx.terms, cx.disk, volume).ok()?).map(Testimony::Untied)
     })
-}
-
-/// Whether our log ends in a retired epoch. Nothing on the disk has then been compared with the chain, and a leap may be to come.
-fn may_be_misled(cx: &Context) -> bool {
-    let chain = &cx.terms.chain;
-    let is_retired = |tip: Header| chain.epoch(epoch_of(tip.slot)).is_some_and(|it| chain.is_retired(it));
-    cx.disk.header(cx.disk.tip()).is_some_and(is_retired)
 }
 
 /// The highest block up to `top` at which a file or a stretch of our log ends.
@@ -54,8 +47,8 @@ struct Hearing {
 }
 
 impl Hearing {
-    fn of(cx: &Context, top: Height) -> Option<Self> {
-        Some(Self { height: candidate(cx, top)?, poll: Poll::default(), used_at: cx.now })
+    fn new(now: Time, height: Height) -> Self {
+        Self { height, poll: Poll::default(), used_at: now }
     }
 
     /// It is ready with none once most have answered in vain.
@@ -92,6 +85,16 @@ impl Voucher {
         self.0.iter_mut().filter(|it| it.height == height).for_each(|it| it.poll.on_answer(from, said));
     }
 
+    /// See [`crate::Archivist::vouched_tip`].
+    pub(crate) fn tip(&mut self, cx: &mut Context, shelf: &mut Shelf) -> Option<Hash> {
+        let tip = cx.disk.tip();
+        self.0.take_if(|it| it.height != tip || cx.now >= it.used_at + LINGER);
+        match self.0.get_or_insert_with(|| Hearing::new(cx.now, tip)).verdict(cx, shelf) {
+            task::Poll::Ready(hash) => hash,
+            task::Poll::Pending => None,
+        }
+    }
+
     /// See [`crate::Archivist::vouched_below`].
     pub(crate) fn search(
         &mut self,
@@ -99,8 +102,8 @@ impl Voucher {
         library: &mut Library,
         gap: Height,
     ) -> task::Poll<Option<(Height, Hash)>> {
-        self.0.take_if(|it| cx.now >= it.used_at + LINGER);
-        if cx.outlook.is_swamped || may_be_misled(cx) {
+        self.0.take_if(|it| it.height >= cx.disk.tip() || cx.now >= it.used_at + LINGER);
+        if cx.outlook.is_swamped || cx.disk.may_be_misled() {
             return task::Poll::Pending;
         }
         let Some(hearing) = &mut self.0 else {
@@ -117,7 +120,7 @@ impl Voucher {
     }
 
     fn go_down_from(&mut self, cx: &Context, top: Height) -> task::Poll<Option<(Height, Hash)>> {
-        self.0 = Hearing::of(cx, top);
+        self.0 = candidate(cx, top).map(|it| Hearing::new(cx.now, it));
         if self.0.is_some() { task::Poll::Pending } else { task::Poll::Ready(None) }
     }
 }

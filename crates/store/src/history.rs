@@ -17,7 +17,8 @@ use std::time::{Duration, Instant};
 use borsh::{BorshDeserialize, BorshSerialize};
 use parking_lot::{Mutex, RwLock};
 use tidewater_chain::{
-    BlockId, Chain, Hash, Header, Height, HistoryPath, HistoryPeaks, Subtree, epoch_of, history_leaf, merkle,
+    BlockId, Chain, EpochNumber, Hash, Header, Height, HistoryPath, HistoryPeaks, Subtree, epoch_of,
+    history_leaf, merkle,
 };
 
 pub use self::vouched::Vouched;
@@ -58,6 +59,8 @@ pub(crate) struct HistoryFile {
     chain_id: Hash,
     /// The block whose leaf a path has last lacked. The nodes above a damaged one still say that they are whole.
     missed: Mutex<Option<Height>>,
+    /// The log's last block, if the committee of that epoch has vouched for it.
+    vouched_tip: Mutex<Option<(EpochNumber, Hash)>>,
     /// Shared while a node is worked out, so that none outlasts the leaves that it came from.
     forgetting: RwLock<()>,
     /// Not the folder's, for nothing is lost with a page of this file.
@@ -85,8 +88,8 @@ fn is_of_retired(chain: &Chain, header: &Header) -> bool {
 impl HistoryFile {
     pub(crate) fn open(folder: &Folder) -> error::Result<Self> {
         let (file, label) = (open_or_create(&folder.dir.join("history"))?, folder.label);
-        let (missed, forgetting, reads) = Default::default();
-        Ok(Self { file, salt: label.salt, chain_id: label.chain_id, missed, forgetting, reads })
+        let (missed, vouched_tip, forgetting, reads) = Default::default();
+        Ok(Self { file, salt: label.salt, chain_id: label.chain_id, missed, vouched_tip, forgetting, reads })
     }
 
     fn read(&self, subtree: Subtree) -> Option<Node> {
@@ -244,10 +247,13 @@ impl Archive {
         gap
     }
 
-    /// Whether the log ends in the epoch of a committee that has retired, whose keys may then have filled it.
+    /// Whether the log ends in the epoch of a committee that has retired, whose keys may then have filled it. That is
+    /// ruled out once the present one has [vouched for that end](Self::on_vouched_tip).
     pub fn ends_before_a_retirement(&self, chain: &Chain) -> bool {
-        let tip = self.reader.tip();
-        tip.height > 0 && is_of_retired(chain, &tip)
+        let (tip, history) = (self.reader.tip(), &self.reader.history);
+        tip.height > 0
+            && is_of_retired(chain, &tip)
+            && *history.vouched_tip.lock() != Some((chain.begun().number, tip.id(&history.chain_id).hash))
     }
 
     /// Whether a `header` that was found on this disk is the chain's. It may have been written while retired keys misled this node,

@@ -235,6 +235,10 @@ impl Disk for Holdings<'_> {
         self.node.archive.is_true(&self.node.chain, header)
     }
 
+    fn may_be_misled(&self) -> bool {
+        self.node.archive.ends_before_a_retirement(&self.node.chain)
+    }
+
     fn certificates(&self, height: Height) -> Option<Option<Finality>> {
         (!self.is_set_aside(height)).then_some(())?;
         self.found(self.node.archive.finality(height).map(Some)).or_else(|| Some(self.loose_entry(height)?.1))

@@ -8,7 +8,7 @@ use std::os::unix::fs::FileExt;
 use std::time::Duration;
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use tidewater_chain::{Hash, Header, Height, Subtree};
+use tidewater_chain::{EpochNumber, Hash, Header, Height, Subtree};
 
 use super::{Filling, HistoryFile, NODE_BYTES, leaf_of, offset};
 use crate::Archive;
@@ -73,6 +73,11 @@ impl HistoryFile {
 }
 
 impl Archive {
+    /// The committee of `epoch` has vouched for the block with this `hash`, at the height of the log's last. That is not stored.
+    pub fn on_vouched_tip(&self, epoch: EpochNumber, hash: Hash) {
+        *self.reader.history.vouched_tip.lock() = Some((epoch, hash));
+    }
+
     /// As [`Self::fill_history`], from a `vouched` block down. It is for the blocks below a gap that no headers can close.
     pub fn fill_history_below(
         &self,
