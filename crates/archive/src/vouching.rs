@@ -1,12 +1,13 @@
 //! Ties blocks to the present on its committee's word, where no headers lead to them: below a lost volume, and in a stall at a boundary.
 //!
-//! A fifth of the stake that has tied a block includes an honest member. Where all have leapt since the loss, nobody has. Then it
+//! One peer's path to a root of history is enough, and those of the blocks on both sides of a gap prove all others outside it. But no root may
+//! cover them. A fifth of the stake that has tied a block includes an honest member. Where all have leapt since the loss, nobody has. Then it
 //! takes 60% with that block in their files, so retired keys must have misled over 40% of the stake, besides the liars.
 
 use std::collections::BTreeMap;
 use std::task;
 
-use tidewater_chain::{Hash, Height, Stake, ValidatorId, quorum};
+use tidewater_chain::{Hash, Height, HistoryPath, Stake, ValidatorId, quorum};
 use tidewater_rotor::Time;
 
 use crate::context::{Context, held_hash};
@@ -43,12 +44,14 @@ fn candidate(cx: &Context, top: Height) -> Option<Height> {
 struct Hearing {
     height: Height,
     poll: Poll<Option<Testimony>>,
+    /// The hash that a path has proven.
+    proven: Option<Hash>,
     used_at: Time,
 }
 
 impl Hearing {
     fn new(now: Time, height: Height) -> Self {
-        Self { height, poll: Poll::default(), used_at: now }
+        Self { height, poll: Poll::default(), proven: None, used_at: now }
     }
 
     /// It is ready with none once most have answered in vain.
@@ -65,7 +68,7 @@ impl Hearing {
             tally.into_iter().find(|it| committee.reaches(it.1, least)).map(|it| it.0)
         };
         // Our own tie may rest on an earlier hearing, which this one is to check.
-        if let Some(hash) = backed(None, Testimony::tied, quorum::SOME_HONEST) {
+        if let Some(hash) = self.proven.or_else(|| backed(None, Testimony::tied, quorum::SOME_HONEST)) {
             return task::Poll::Ready(Some(hash));
         }
         let heard = percent(committee, self.poll.answers().map(|it| it.0).chain([me]));
@@ -78,18 +81,35 @@ impl Hearing {
 }
 
 #[derive(Default)]
-pub(crate) struct Voucher(Option<Hearing>);
+pub(crate) struct Voucher {
+    hearing: Option<Hearing>,
+    /// The block above the gap, until its path has come, and the asking for that.
+    above: Option<(Height, Poll<()>)>,
+}
 
 impl Voucher {
     pub(crate) fn on_testimony(&mut self, from: ValidatorId, height: Height, said: Option<Testimony>) {
-        self.0.iter_mut().filter(|it| it.height == height).for_each(|it| it.poll.on_answer(from, said));
+        self.hearing.iter_mut().filter(|it| it.height == height).for_each(|it| it.poll.on_answer(from, said));
+    }
+
+    /// It takes one true path for each block that has been asked about.
+    pub(crate) fn on_path(&mut self, cx: &mut Context, height: Height, path: &HistoryPath) {
+        let chain = &cx.terms.chain;
+        let is_true = || !cx.disk.may_be_misled() && path.verify(chain, height).is_ok();
+        let hearing = self.hearing.as_mut().filter(|it| it.height == height && it.proven.is_none());
+        if let Some(hearing) = hearing.filter(|_| is_true()) {
+            hearing.proven = Some(path.block.hash);
+        } else if self.above.take_if(|it| it.0 == height && is_true()).is_none() {
+            return;
+        }
+        cx.disk.keep_history_path(height, path);
     }
 
     /// See [`crate::Archivist::vouched_tip`].
     pub(crate) fn tip(&mut self, cx: &mut Context, shelf: &mut Shelf) -> Option<Hash> {
         let tip = cx.disk.tip();
-        self.0.take_if(|it| it.height != tip || cx.now >= it.used_at + LINGER);
-        match self.0.get_or_insert_with(|| Hearing::new(cx.now, tip)).verdict(cx, shelf) {
+        self.hearing.take_if(|it| it.height != tip || cx.now >= it.used_at + LINGER);
+        match self.hearing.get_or_insert_with(|| Hearing::new(cx.now, tip)).verdict(cx, shelf) {
             task::Poll::Ready(hash) => hash,
             task::Poll::Pending => None,
         }
@@ -102,25 +122,32 @@ impl Voucher {
         library: &mut Library,
         gap: Height,
     ) -> task::Poll<Option<(Height, Hash)>> {
-        self.0.take_if(|it| it.height >= cx.disk.tip() || cx.now >= it.used_at + LINGER);
+        self.hearing.take_if(|it| it.height >= cx.disk.tip() || cx.now >= it.used_at + LINGER);
         if cx.outlook.is_swamped || cx.disk.may_be_misled() {
             return task::Poll::Pending;
         }
-        let Some(hearing) = &mut self.0 else {
+        let Some(hearing) = &mut self.hearing else {
             let is_lost = |height| library.roll(cx, cx.terms.volume_of(height)).shows_loss(cx);
             let is_lost = [gap, gap + 1].map(is_lost).contains(&true);
-            return if is_lost { self.go_down_from(cx, gap) } else { task::Poll::Pending };
+            if !is_lost {
+                return task::Poll::Pending;
+            }
+            self.above = cx.terms.chain.history_root_over(gap + 1).map(|_| (gap + 1, Poll::default()));
+            return self.go_down_from(cx, gap);
         };
+        if let Some((height, poll)) = &mut self.above {
+            poll.call(cx, cx.terms.chain.begun().committee.ids(), &Message::WhichBlock(*height));
+        }
         let height = hearing.height;
         let Some(hash) = task::ready!(hearing.verdict(cx, &mut library.shelf)) else {
             return self.go_down_from(cx, height - 1);
         };
-        self.0 = None;
+        self.hearing = None;
         task::Poll::Ready(Some((height, hash)))
     }
 
     fn go_down_from(&mut self, cx: &Context, top: Height) -> task::Poll<Option<(Height, Hash)>> {
-        self.0 = candidate(cx, top).map(|it| Hearing::new(cx.now, it));
-        if self.0.is_some() { task::Poll::Pending } else { task::Poll::Ready(None) }
+        self.hearing = candidate(cx, top).map(|it| Hearing::new(cx.now, it));
+        if self.hearing.is_some() { task::Poll::Pending } else { task::Poll::Ready(None) }
     }
 }

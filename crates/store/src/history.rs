@@ -22,6 +22,7 @@ use tidewater_chain::{
 };
 
 pub use self::vouched::Vouched;
+use self::vouched::VouchedFile;
 use crate::Archive;
 use crate::error;
 use crate::files::{open_or_create, write_over};
@@ -59,6 +60,7 @@ pub(crate) struct HistoryFile {
     chain_id: Hash,
     /// The block whose leaf a path has last lacked. The nodes above a damaged one still say that they are whole.
     missed: Mutex<Option<Height>>,
+    vouched: VouchedFile,
     /// The log's last block, if the committee of that epoch has vouched for it.
     vouched_tip: Mutex<Option<(EpochNumber, Hash)>>,
     /// Shared while a node is worked out, so that none outlasts the leaves that it came from.
@@ -89,7 +91,17 @@ impl HistoryFile {
     pub(crate) fn open(folder: &Folder) -> error::Result<Self> {
         let (file, label) = (open_or_create(&folder.dir.join("history"))?, folder.label);
         let (missed, vouched_tip, forgetting, reads) = Default::default();
-        Ok(Self { file, salt: label.salt, chain_id: label.chain_id, missed, vouched_tip, forgetting, reads })
+        let vouched = VouchedFile::open(folder);
+        Ok(Self {
+            file,
+            vouched,
+            salt: label.salt,
+            chain_id: label.chain_id,
+            missed,
+            vouched_tip,
+            forgetting,
+            reads,
+        })
     }
 
     fn read(&self, subtree: Subtree) -> Option<Node> {

@@ -1,7 +1,8 @@
 //! The second volume is lost everywhere, so a validator that has leapt asks the committee which block lies below it.
 
 use tidewater_archive::{Message, Testimony};
-use tidewater_chain::{Change, Hash, Height};
+use tidewater_chain::testing::history_proof;
+use tidewater_chain::{Change, Finality, Hash, Height, Parameter};
 
 use crate::absences::grow;
 use crate::world::World;
@@ -69,4 +70,22 @@ fn leavers_vouch_for_no_block_below_a_lost_volume() {
         world.nagging.push_back((id as u16, Message::BlockAt(4, Some(Testimony::Tied(Hash::ZERO)))));
     }
     assert_eq!(world.vouched_below(0, GAP), true_block(&world));
+}
+
+#[test]
+fn one_true_path_of_history_ties_the_block_below_a_lost_volume() {
+    for is_true in [false, true] {
+        let mut world = after_a_loss(&[300, 300, 390, 10], &[0, 1, 2]);
+        (0..3).for_each(|id| _ = world.members[id].disk.files.remove(&0));
+        let tip = world.members[0].disk.tip;
+        let headers = Vec::from_iter((1..=tip).map(|it| *world.block(it).header()));
+        let (test, slot) = (&world.test, headers.last().unwrap().slot + 1);
+        let proposal = test.approve(test.propose(vec![Change::Set(Parameter::Protocol(3))]));
+        test.chain.extend(test.announce_over(proposal, slot, &headers)).unwrap();
+        let proof = history_proof(&world.test.chain, &headers, 4).unwrap();
+        let Finality::History(mut path) = proof.finality else { unreachable!() };
+        path.block.hash = if is_true { path.block.hash } else { Hash::ZERO };
+        world.nagging.push_back((3, Message::PathOf(4, path)));
+        assert_eq!(world.vouched_below(0, GAP), true_block(&world).filter(|_| is_true));
+    }
 }

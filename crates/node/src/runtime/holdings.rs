@@ -9,8 +9,8 @@ use anyhow::{Context, Result};
 use tidewater_api::FinalBlock;
 use tidewater_archive::{Archivist, Disk, Sample, Space, Volume, volume_blocks};
 use tidewater_chain::{
-    Batch, Block, Body, DEFAULT_BLOCK_LIMIT, Finality, FinalityProof, Hash, Header, Height, TRANSFER_BYTES,
-    Transfer,
+    Batch, Block, BlockId, Body, DEFAULT_BLOCK_LIMIT, Finality, FinalityProof, Hash, Header, Height,
+    HistoryPath, TRANSFER_BYTES, Transfer,
 };
 use tidewater_server::report_failure;
 use tidewater_store::{Error, Rescued, Room, Samples, Shares};
@@ -229,6 +229,14 @@ impl Disk for Holdings<'_> {
 
     fn final_hash(&self, height: Height) -> Option<Hash> {
         self.node.archive.tied_hash(&self.node.chain, height)
+    }
+
+    fn history_path(&self, height: Height, hash: Hash) -> Option<HistoryPath> {
+        self.node.archive.history_path(&self.node.chain, height, BlockId { slot: 0, hash })
+    }
+
+    fn keep_history_path(&mut self, height: Height, path: &HistoryPath) {
+        self.node.archive.keep_history_path(&self.node.chain, height, path);
     }
 
     fn is_true(&self, header: &Header) -> Option<bool> {

@@ -1,22 +1,29 @@
 //! Blocks below a gap in the tree, which the present committee has vouched for.
 //!
-//! Such a block ties the run of leaves beneath it, as the tip does. That is noted in the place of the first leaf that is missing
-//! above it, so the note goes when headers close the gap, or the tree forgets all. It holds only until the next leap, for the word
-//! may have been that of retired keys.
+//! Such a block ties the run of leaves beneath it, as the tip does. That holds while the tree has that very block, and only until the
+//! next leap, for the word may have been that of retired keys.
+//!
+//! The file `vouched` lists them, once there is any. What it loses is asked for again, so nothing here fails a write or a start.
 
-use std::os::unix::fs::FileExt;
+use std::collections::BTreeMap;
+use std::fs;
+use std::path::PathBuf;
 use std::time::Duration;
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use tidewater_chain::{EpochNumber, Hash, Header, Height, Subtree};
+use parking_lot::Mutex;
+use tidewater_chain::{EpochNumber, Hash, Header, Height};
 
-use super::{Filling, HistoryFile, NODE_BYTES, leaf_of, offset};
+use super::{Filling, HistoryFile};
 use crate::Archive;
-use crate::files::write_over;
-use crate::seal::{seal, unseal};
+use crate::files::{open_or_create, write_over};
+use crate::folder::Folder;
+use crate::seal::{CHECKSUM_BYTES, seal, unseal};
+
+const RECORD_BYTES: usize = size_of::<Vouched>() + CHECKSUM_BYTES;
 
 /// A block that the present committee has vouched for.
-#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+#[derive(Debug, Clone, Copy, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub struct Vouched {
     /// Its height.
     pub height: Height,
@@ -26,48 +33,35 @@ pub struct Vouched {
     pub base: Height,
 }
 
-#[derive(BorshSerialize, BorshDeserialize)]
-struct Note {
-    height: Height,
-    base: Height,
+pub(super) struct VouchedFile {
+    path: PathBuf,
+    /// The latest for each height.
+    blocks: Mutex<BTreeMap<Height, Vouched>>,
+}
+
+impl VouchedFile {
+    pub(super) fn open(folder: &Folder) -> Self {
+        let path = folder.dir.join("vouched");
+        let bytes = fs::read(&path).unwrap_or_default();
+        let blocks =
+            bytes.chunks_exact(RECORD_BYTES).filter_map(|it| unseal::<Vouched>(folder.label.salt, it));
+        Self { path, blocks: Mutex::new(blocks.map(|it| (it.height, it)).collect()) }
+    }
 }
 
 impl HistoryFile {
-    /// Not a node's, so that a note reads as a missing leaf.
-    fn note_seed(&self, place: Height) -> u64 {
-        !(self.salt ^ offset(leaf_of(place)))
-    }
-
-    /// The first block in `subtree`, from `height` on, whose leaf has never been here.
-    fn first_missing_in(&self, subtree: Subtree, height: Height) -> Option<Height> {
-        (subtree.last_height() >= height && self.node(subtree, true).is_err()).then_some(())?;
-        let Some(children) = subtree.children() else { return Some(subtree.last_height()) };
-        children.into_iter().find_map(|it| self.first_missing_in(it, height))
-    }
-
-    /// Where the note belongs that would tie `height`, if there is a gap between that and `base`.
-    fn note_place(&self, height: Height, base: Height) -> Option<Height> {
-        let peaks = Vec::from_iter(Subtree::peaks(base));
-        peaks.into_iter().rev().find_map(|it| self.first_missing_in(it, height))
-    }
-
     /// Whether the leaves lead from a block that has been vouched for since the leap to `base` down to `height`.
     pub(super) fn is_vouched(&self, height: Height, base: Height) -> bool {
-        let note = self.note_place(height, base).and_then(|place| {
-            let mut bytes = [0; NODE_BYTES];
-            self.file.read_exact_at(&mut bytes, offset(leaf_of(place))).ok()?;
-            unseal::<Note>(self.note_seed(place), &bytes)
-        });
-        note.is_some_and(|it| it.base == base && height <= it.height)
+        let holds = |it: &Vouched| it.base == base && self.block_hash(it.height) == Some(it.hash);
+        let above = self.vouched.blocks.lock().range(height..).map(|it| *it.1).find(holds);
+        above.is_some_and(|it| self.last_missing(it.height).is_none_or(|gap| gap < height))
     }
 
-    fn note(&self, Vouched { height, base, .. }: Vouched) {
-        if let Some(place) = self.note_place(height, base).filter(|_| !self.is_vouched(height, base)) {
-            let bytes = seal(self.note_seed(place), &Note { height, base }, NODE_BYTES);
-            // The leaf first, or a power cut could leave the note above a forged one.
-            self.sync();
-            let _ = write_over(&self.file, offset(leaf_of(place)), &bytes, &self.reads);
-            self.sync();
+    fn keep_vouched(&self, block: Vouched) {
+        let is_new = self.vouched.blocks.lock().insert(block.height, block) != Some(block);
+        if is_new && let Ok(file) = open_or_create(&self.vouched.path) {
+            let end = file.metadata().map_or(0, |it| it.len() - it.len() % RECORD_BYTES as u64);
+            let _ = write_over(&file, end, &seal(self.salt, &block, RECORD_BYTES), &self.reads);
         }
     }
 }
@@ -99,7 +93,7 @@ impl Archive {
         if history.block_hash(height) != Some(hash) {
             return Filling::Stuck(height);
         }
-        history.note(vouched);
+        history.keep_vouched(vouched);
         self.fill_down_from(height, budget, other)
     }
 }

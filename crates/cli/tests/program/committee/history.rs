@@ -166,6 +166,11 @@ fn lost_volumes_hide_no_earlier_one_from_validators_that_have_joined_by_snapshot
         chain.start(id..id + 1);
         chain.votes_in(1, chain.all());
         assert!(chain.metric(id, "snapshots_joined_total") > 0.);
+        // Below both gaps, between them, and above.
+        for height in [2, 6, 10, 13, 19] {
+            let proof = chain.path_in(id, &format!("/v1/history/{height}"), "");
+            assert!(proof.header.height == height && proof.verify(&chain.as_read()).is_ok());
+        }
     }
     all_give_them(&chain);
 
