@@ -1,12 +1,13 @@
-//! What clients get from a validator whose syncs never return.
+//! What clients get from a validator whose disk hangs.
 
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering::SeqCst};
+use std::time::Duration;
 
 use tidewater_api::FinalBlock;
 use tidewater_chain::{Approval, ApprovalTally, Change, Parameter, Parameters, ValidatorKeys};
 use tidewater_node::Hooks;
-use tidewater_validator::{Command, Event, Machine, Time, Validator};
+use tidewater_validator::{Command, Event, Machine, Note, Time, Validator};
 
 use crate::freshness::get_patiently;
 use crate::harness::Cluster;
@@ -70,4 +71,31 @@ async fn one_whose_disk_hangs_at_a_boundary_stops_serving_and_passes_later_block
 
     hangs.store(false, SeqCst);
     cluster.wait_for(0, |status| status.healthy && status.height > later + 150).await;
+}
+
+/// A page fault on a disk that hangs stops a thread like this.
+#[tokio::test]
+async fn one_whose_core_thread_hangs_passes_later_blocks_on() {
+    let mut cluster = Cluster::new(4);
+    // It is dropped before the cluster, which waits for its threads.
+    let hangs = Arc::<AtomicBool>::default();
+    let switch = Arc::downgrade(&hangs);
+    let hang = move |_: &Note| {
+        while switch.upgrade().is_some_and(|it| it.load(SeqCst)) {
+            std::thread::sleep(Duration::from_millis(10));
+        }
+    };
+    cluster.start_with(0, Hooks { notes: Some(Box::new(hang)), ..Hooks::default() });
+    (1..4).for_each(|id| cluster.start(id));
+    cluster.wait_for(0, |status| status.healthy && status.height > 1).await;
+    hangs.store(true, SeqCst);
+
+    let later = cluster.wait_for(1, |status| status.healthy).await.height + 30;
+    cluster.wait_for(1, |status| status.height >= later).await;
+    let reply = get_patiently(&cluster, 0, &format!("/v1/blocks/{later}")).await;
+    assert_eq!(reply.0.status(), 200, "it denies a final block");
+    assert_eq!(reply.json::<FinalBlock>().proof.header.height, later);
+
+    hangs.store(false, SeqCst);
+    cluster.wait_for(0, |status| status.healthy && status.height > later).await;
 }
