@@ -20,7 +20,7 @@ The test fetches 20 MB from 30 sources. Its machine drops a fifth of the request
 We took both bold rows, which together take 11.2 s. The windows for each source, which keep the storm away, are as before.
 
 **Among ten real validators this gained nothing.** One returned to 20 s of blocks at 6,000/s, lost 30% of what it sent, and was stopped half of the time. It voted after 39.7 s before, and 38.6 s after.
-We guessed that its pauses shrank the sources' windows. [A patch](patches/pauses-are-ours.patch) for that about halved the time in the test with nine sources. Real runs then took 38.3, 26.1 and 17.5 s, the first and last on one seed. That proves nothing, so it is left out.
+We guessed that its pauses shrank the sources' windows. A patch for that about halved the time in the test with nine sources. Real runs then took 38.3, 26.1 and 17.5 s, the first and last on one seed. That proves nothing, so it was left out until [later](a-fifth-returns.md).
 `forecast-return-storm` ran only with that patch as well: repair was refused 12,388 times, and all caught up within 13.2 s.
 
 A trace of the last run showed the shared window at 100 requests, and loss holding all nine sources' at one. A large committee should suffer less, for a slow download takes on 32 sources.

@@ -31,7 +31,7 @@ The p99 did not change in any of them.
 **What is left.**
 
 - Five validators shared a machine that lost over half of its time, and fetched at most ten blocks in 22 s. In a forecast, five with a third of three cores need 8 to 20 s for their gap, because pauses shrink their windows.
-  [Not blaming sources for our pauses](../patches/pauses-are-ours.patch) brought the blocks more in order, and the slowest no sooner, so it is left out again.
+  Not blaming sources for our pauses brought the blocks more in order, and the slowest no sooner, so it was left out again. [Bug 1210](bug-1210-our-pauses-taken-for-loss.md) is the rest of that.
 - For two seconds after the return, the busiest server gave nearly its whole budget, which is six times the share for old blocks. We did not trace what it was asked for.
 
 **The tests** are `one_who_is_far_behind_makes_the_final_block_of_its_slices_…` and `one_who_catches_up_slowly_does_not_fetch_…`.

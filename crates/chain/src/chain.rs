@@ -112,6 +112,15 @@ impl Chain {
         budget.saturating_mul(limit.into()) / DEFAULT_BLOCK_LIMIT as u64
     }
 
+    /// The same for a budget of each second, which shorter slots raise too.
+    pub fn scaled_rate(&self, per_second: u64) -> u64 {
+        let rules = self.present_rules();
+        let in_a_default_slot = rules.block_limit() as u128 * u128::from(crate::DEFAULT_SLOT_MS)
+            / rules.slot_time().as_millis().max(1);
+        let by_rate = per_second.saturating_mul(in_a_default_slot as u64) / DEFAULT_BLOCK_LIMIT as u64;
+        by_rate.max(self.scaled(per_second))
+    }
+
     /// The time from one block to the next, in the epoch that is [under way](Self::present_rules).
     pub fn slot_time(&self) -> Duration {
         self.present_rules().slot_time()

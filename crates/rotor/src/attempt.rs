@@ -36,6 +36,8 @@ pub(crate) struct Attempt {
     pub(crate) asked_at: Time,
     /// How long the first reply took.
     pub(crate) answered_after: Option<Duration>,
+    /// For how much of that time we were not running, or had given it up.
+    pub(crate) unwatched: Duration,
     /// Whether a [`Pacer`](crate::Pacer) counts it. Otherwise a vote may be waiting for it.
     pub(crate) is_bulk: bool,
     partial: Partial,
@@ -55,6 +57,7 @@ impl Attempt {
             at: now,
             asked_at: now,
             answered_after: None,
+            unwatched: Duration::ZERO,
             is_bulk: false,
             partial: Partial::new(header, usize::from(segment)),
             asked: u32::MAX,
@@ -68,6 +71,9 @@ impl Attempt {
     /// Begins to wait for what has not come.
     pub(crate) fn begin(&mut self, now: Time, round_trip: Duration, is_bulk: bool) {
         let slack = if is_bulk { SEGMENT_SLACK + BULK_PATIENCE } else { SEGMENT_SLACK };
+        if self.answered_after.is_none() {
+            self.unwatched = now - self.at;
+        }
         (self.asked_at, self.round_trip, self.is_bulk) = (now, round_trip, is_bulk);
         (self.due, self.chases) = (now + round_trip + slack, 0);
     }
@@ -130,6 +136,14 @@ impl Attempt {
     /// Only bulk is given the `grace`.
     pub(crate) fn is_late(&self, now: Time, grace: Duration) -> bool {
         now >= self.due + if self.is_bulk { grace } else { Duration::ZERO }
+    }
+
+    /// We have not run for `so_long`, and could take no reply. Bulk does not hold that against its source.
+    pub(crate) fn on_paused(&mut self, so_long: Duration) {
+        if self.is_bulk {
+            self.due += so_long;
+            self.unwatched += if self.answered_after.is_none() { so_long } else { Duration::ZERO };
+        }
     }
 
     /// Waits only a moment longer.

@@ -19,6 +19,9 @@ use crate::{BlockReply, BlockRequest, Pacer, Time, Urn, segment};
 /// How often a fetch that lacks sources asks further peers.
 const SEARCH_INTERVAL: Duration = Duration::from_millis(150);
 
+/// So many searches for a block keep to the peers that it is assigned to. They may all be slow, or liars.
+const ASSIGNED_SEARCHES: usize = 8;
+
 /// Up to this many peers are drawn, to find one that has no more than its stake's share of the fetches under way. So a
 /// fast peer, whose fetches end soon, gets more blocks.
 const DRAWS: usize = 8;
@@ -55,6 +58,8 @@ pub struct Want {
     pub spare_segments: usize,
     /// Peers that are likely to hold it, the nearest first.
     pub likely: Arc<Urn>,
+    /// Those of them whom everybody asks first for this block, if any. So few must read it from their disks.
+    pub assigned: Arc<Urn>,
     /// Its header if that is known, and some who have said that they hold it, each with the round trip to it. They are asked
     /// for its transfers at once, beside the search, which saves a round trip.
     pub vouched: Option<(Header, Vec<(ValidatorId, Duration)>)>,
@@ -213,7 +218,7 @@ impl Fetch {
             self.overdue.extend(self.burst.is_reduced().then_some((index, attempt)));
             return Some(Conduct::Busy);
         }
-        let round_trip = attempt.answered_after?;
+        let round_trip = pacer.without(from, attempt.answered_after?, attempt.unwatched);
         let Some(batch) = attempt.verify(chain_id, self.header.as_ref()?) else { return Some(Conduct::Lied) };
         *segment = Segment::Done(Arc::new(batch));
         self.overdue.retain(|&(of, _)| of != index);
@@ -234,6 +239,11 @@ impl Fetch {
         if stragglers.len() <= STRAGGLERS {
             stragglers.into_iter().for_each(|attempt| attempt.hurry(now));
         }
+    }
+
+    /// See [`Attempt::on_paused`].
+    pub(crate) fn on_paused(&mut self, so_long: Duration) {
+        wanted(&mut self.segments).flat_map(|(_, attempts)| attempts).for_each(|it| it.on_paused(so_long));
     }
 
     /// Frees at once all that was asked of a liar.
@@ -274,7 +284,8 @@ impl Fetch {
             let widen = if self.sources.is_empty() { self.searches.min(8) } else { 0 };
             self.searches += 1;
             let count = lacking * want.candidates.div_ceil(2) + widen;
-            let drawn = self.draw(&want.likely, count, duties, rng);
+            let is_early = self.searches <= ASSIGNED_SEARCHES && !want.assigned.peers().is_empty();
+            let drawn = self.draw(if is_early { &want.assigned } else { &want.likely }, count, duties, rng);
             drawn.iter().for_each(|&peer| *duties.entry(peer).or_default() += 1);
             chosen.extend(drawn);
             chosen

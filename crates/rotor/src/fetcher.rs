@@ -104,6 +104,11 @@ impl Fetcher {
         self.pacer.on_round_trip(peer, round_trip);
     }
 
+    /// The caller has not run for `so_long`. To be called before the replies that came meanwhile are taken.
+    pub fn on_paused(&mut self, so_long: Duration) {
+        self.fetches.values_mut().for_each(|fetch| fetch.on_paused(so_long));
+    }
+
     /// Takes a reply. Whatever was not asked of `from` is ignored.
     pub fn on_reply(&mut self, now: Time, from: ValidatorId, reply: BlockReply) -> Option<Fetched> {
         let (block, segment) = match reply {

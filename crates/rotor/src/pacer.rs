@@ -20,6 +20,9 @@ const TARGET_DELAY: Duration = Duration::from_millis(120);
 /// Our own queue is the least delay of so many answers.
 const DELAY_SAMPLES: usize = 16;
 
+/// A source is not blamed for a delay that all others have had in the last so many answers. That one is ours.
+const SHARED_SAMPLES: usize = 4;
+
 /// The most datagrams that one request brings.
 const REQUEST: f32 = 32.0;
 
@@ -97,7 +100,7 @@ pub struct Pacer {
     all: Window,
     sources: BTreeMap<ValidatorId, Source>,
     /// Of the latest answers, the newest first.
-    delays: VecDeque<Duration>,
+    delays: VecDeque<(ValidatorId, Duration)>,
     /// What every answer is late by, whatever we do, as when all ways have become longer. It is left out of the delays.
     standing_delay: Duration,
 }
@@ -150,15 +153,23 @@ impl Pacer {
         *fastest = round_trip.min(*fastest);
     }
 
+    /// A `round_trip` to `source` less the `part` of it that shows no queue. It is never made the fastest by that.
+    pub(crate) fn without(&self, source: ValidatorId, round_trip: Duration, part: Duration) -> Duration {
+        let fastest = self.sources.get(&source).map_or(Duration::MAX, |it| it.fastest);
+        round_trip.saturating_sub(part).max(fastest.saturating_add(self.standing_delay).min(round_trip))
+    }
+
     /// `source` has sent the `datagrams` of a request, the first of them after this `round_trip`.
     pub fn on_delivered(&mut self, source: ValidatorId, datagrams: usize, round_trip: Duration) {
         let Source { window, fastest } = self.sources.entry(source).or_default();
         *fastest = round_trip.min(*fastest);
         self.standing_delay = self.standing_delay.min(round_trip - *fastest);
         let delay = round_trip - *fastest - self.standing_delay;
-        window.on_delivered(datagrams, round_trip, delay);
+        let of_others = self.delays.iter().take(SHARED_SAMPLES).filter(|&&(from, _)| from != source);
+        let ours = of_others.map(|&(_, delay)| delay).min().unwrap_or_default();
+        window.on_delivered(datagrams, round_trip, delay.saturating_sub(ours));
         self.delays.truncate(DELAY_SAMPLES - 1);
-        self.delays.push_front(delay);
+        self.delays.push_front((source, delay));
         // A delay that stays though we ask for next to nothing is not of our making, and yielding to it would never end.
         if self.all.is_least() {
             self.standing_delay += self.queue();
@@ -188,6 +199,6 @@ impl Pacer {
     }
 
     fn queue(&self) -> Duration {
-        self.delays.iter().copied().min().unwrap_or_default()
+        self.delays.iter().map(|&(_, delay)| delay).min().unwrap_or_default()
     }
 }

@@ -3,6 +3,9 @@
 use rand::Rng;
 use tidewater_chain::{Stake, ValidatorId};
 
+/// The multiplier of Fibonacci hashing.
+const GOLDEN_RATIO: ValidatorId = 40_503;
+
 /// Some peers, in the order given, each with its stake.
 #[derive(Debug, Clone, Default)]
 pub struct Urn {
@@ -37,6 +40,23 @@ impl Urn {
     /// Those of them for whom `keep` holds.
     pub fn only(&self, keep: impl Fn(ValidatorId) -> bool) -> Self {
         (0..self.peers.len()).map(|place| self.entry(place)).filter(|&(peer, _)| keep(peer)).collect()
+    }
+
+    /// Cuts its stake into `count` equal parts. A peer may be in several, and a draw from a part that is itself drawn is by stake.
+    /// All who have the same peers get the same parts, and neighbours in the committee are far apart.
+    pub fn parts(&self, count: usize) -> Vec<Self> {
+        let mut entries = Vec::from_iter((0..self.peers.len()).map(|place| self.entry(place)));
+        entries.sort_unstable_by_key(|&(peer, _)| peer.wrapping_mul(GOLDEN_RATIO));
+        let line = Self::from_iter(entries);
+        let cut = |part: usize| (u128::from(line.total()) * part as u128 / count as u128) as Stake;
+        let part = |part| {
+            let (from, to) = (cut(part), cut(part + 1));
+            let places = line.ends.partition_point(|&end| end <= from)..line.peers.len();
+            let within =
+                |place: usize| (line.peers[place], line.ends[place].min(to) - line.start(place).max(from));
+            places.take_while(|&place| line.start(place) < to).map(within).collect()
+        };
+        (0..count).map(part).collect()
     }
 
     /// Up to `count` different peers, each drawn by stake from those that are left.
@@ -77,6 +97,20 @@ mod tests {
     use rand_chacha::ChaCha8Rng;
 
     use super::*;
+
+    #[test]
+    fn parts_have_equal_stakes_which_add_up_to_each_peers_own_in_whatever_order_the_peers_come() {
+        let stakes = Vec::from_iter((0..50).zip([700].into_iter().chain(1..50)));
+        let parts = |stakes: &[_]| Urn::from_iter(stakes.iter().copied()).parts(7);
+        let (mut sums, backwards) = (vec![0; 50], Vec::from_iter(stakes.iter().rev().copied()));
+        for (part, other) in parts(&stakes).into_iter().zip(parts(&backwards)) {
+            assert_eq!((part.total(), part.peers()), (275, other.peers()));
+            (0..part.peers.len())
+                .map(|it| part.entry(it))
+                .for_each(|(peer, it)| sums[usize::from(peer)] += it);
+        }
+        assert_eq!(Vec::from_iter((0..).zip(sums)), stakes);
+    }
 
     #[test]
     fn each_draw_is_by_stake_among_those_that_are_left() {

@@ -122,3 +122,16 @@ fn mistakes_about_machines_are_named() {
         assert!(error.contains(named), "{more}: {error}");
     }
 }
+
+/// It stands still for two thirds of the time, up to a second at once. It has missed 110 MB.
+#[test]
+fn one_that_returns_on_a_machine_that_often_stands_still_catches_up_within_twenty_seconds() {
+    let forecast = play(
+        "rate = 48_000\nseconds = 35\ndrain_seconds = 2\n\
+         fault = [{ at_s = 1, action = 'kill', validators = { group = 'weak' } },\
+                  { at_s = 15, action = 'restart', validators = { group = 'weak' } }]\n\
+         [[group]]\nname = 'weak'\ncount = 1\nstake_percent = 2\nregion = 'tokyo'\n\
+         machine = { stolen_percent = 65, burst_ms = 200 }",
+    );
+    assert_eq!(forecast.caught_up, 1, "{forecast}");
+}

@@ -53,6 +53,7 @@ pub(crate) fn block(transfers: usize) -> Block {
 
 pub(crate) fn want(block: &Block, peers: usize) -> Want {
     Want {
+        assigned: Arc::default(),
         vouched: None,
         block: block.id(),
         body: true,
@@ -214,6 +215,23 @@ fn a_busy_source_is_not_waited_for() {
 fn near_peers_that_are_always_busy_cannot_hold_a_fetch() {
     let (block, peers) = (block(16 * 256), [&[Peer::Refusing; 12][..], &[Peer::Honest(200); 12]].concat());
     (0..10).for_each(|seed| assert!(fetch(&block, &peers, 0.0, seed).took_ms <= 1500));
+}
+
+#[test]
+fn an_old_block_comes_from_those_it_is_assigned_to_unless_they_fail() {
+    let block = block(16 * 256);
+    let fetch_from = |assigned: Peer, seed| {
+        let want = Want { is_bulk: true, sources: 1, ..want(&block, 40) };
+        let want = Want { assigned: Arc::new(want.likely.only(|peer| peer < 8)), ..want };
+        fetch_as(want, &block, &[&[assigned; 8][..], &[Peer::Honest(100); 32]].concat(), 0.0, seed)
+    };
+    for seed in 0..10 {
+        assert!(fetch_from(Peer::Honest(100), seed).chunks.keys().all(|&peer| peer < 8));
+        for liar in [Peer::Refusing, Peer::Dripping, Peer::Teasing] {
+            let report = fetch_from(liar, seed);
+            assert!(report.took_ms < 6_000, "{report:?}");
+        }
+    }
 }
 
 #[test]

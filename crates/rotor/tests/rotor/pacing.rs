@@ -33,6 +33,8 @@ struct Machine {
     deaf_ms: u64,
     /// In every 500 ms it stands still for so long.
     paused_ms: u64,
+    /// The fetcher is told of that.
+    notices_pauses: bool,
     /// Each source's uplink drops what would wait longer.
     source_queue_ms: Option<f64>,
     /// It queues an answer's chunks as one packet, as with segmentation offload, and so drops all or none.
@@ -73,6 +75,8 @@ fn fetch_on(machine: Machine, sources: usize, lines: Lines, count: u64) -> Repor
         }
         if now % 500 < machine.paused_ms {
             continue;
+        } else if now % 500 == machine.paused_ms && machine.notices_pauses {
+            fetcher.on_paused(Duration::from_millis(machine.paused_ms));
         }
         let later = queued.split_off(&(now + 1));
         for (from, reply) in std::mem::replace(&mut queued, later).into_values().flatten() {
@@ -171,6 +175,15 @@ fn a_machine_that_drops_datagrams_at_any_pace_does_not_stay_at_the_least_window(
             fetch_on(Machine { unsent, deaf_ms: 80, paused_ms, ..Machine::default() }, SOURCES, lines, 20);
         assert!(report.took_ms < most_ms && report.waste < 1.5, "{report:?}");
     }
+}
+
+/// It runs for 100 ms at a time, in which the line brings all that a window of the start asks for.
+#[test]
+fn our_own_pauses_are_taken_neither_for_a_queue_nor_for_loss() {
+    let lines = Lines { ours: 0.01, of: |_| 0.02, hiccup_ms: 0.0, detour_ms: 0.0 };
+    let machine = Machine { paused_ms: 400, notices_pauses: true, ..Machine::default() };
+    let report = fetch_on(machine, 8, lines, 60);
+    assert!(report.took_ms < 4_000 && report.waste < 1.02, "{report:?}");
 }
 
 /// On uplinks of 3 Mbit/s. One alone would carry the block in 3 s.
