@@ -10,6 +10,6 @@
 
 **Cost.** One more question to each member, and two more answers of under a kilobyte, for each gap in each round. Not measured.
 
-**What is left,** by reading. If every validator leaps between the loss and the first root that covers it, nobody has those nodes until the volume is restored. So enact `propose --history-root` soon after a loss.
+**What is left.** If every validator leaps between the loss and the first root that covers it, nobody has those nodes until the volume is restored. So enact `propose --history-root` soon after a loss. `a_block_below_a_lost_volume_has_a_path_…` is expected to fail. Nodes could be taken on the committee's word instead, which was not tried.
 
 **Tests.** `lost_volumes_hide_no_earlier_one_…` in [`history.rs`](../../crates/cli/tests/program/committee/history.rs) asks each new disk for paths, and fails without the fix. `one_true_path_of_history_…` is in [`vouching.rs`](../../crates/archive/tests/archive/vouching.rs).

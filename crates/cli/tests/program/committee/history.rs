@@ -135,6 +135,22 @@ fn a_chain_whose_validators_have_lost_old_headers_is_not_moved_to_protocol_3_unt
     chain.enact();
 }
 
+/// Those of the blocks 7 to 9, and 16 to 18.
+fn lose_two_volumes(chain: &mut Chain) {
+    chain.kill(chain.all());
+    chain.each(chain.all(), "rm v#/data/shares/000000/00000000[25]");
+    chain.start(chain.all());
+    chain.goes_on();
+}
+
+fn move_to_a_new_disk(chain: &mut Chain, id: u16, epoch: u64) {
+    chain.kill(id..id + 1);
+    chain.each(id..id + 1, "find v#/data -mindepth 1 -maxdepth 1 ! -name shares -exec rm -r {} +");
+    chain.start(id..id + 1);
+    chain.votes_in(epoch, chain.all());
+    assert!(chain.metric(id, "snapshots_joined_total") > 0.);
+}
+
 /// Every file of two volumes is lost after a change of stake, and then all move to new disks with their shares.
 #[test]
 fn lost_volumes_hide_no_earlier_one_from_validators_that_have_joined_by_snapshots() {
@@ -155,17 +171,10 @@ fn lost_volumes_hide_no_earlier_one_from_validators_that_have_joined_by_snapshot
             chain.all().for_each(|id| assert_eq!(chain.header(id, *height), *header));
         }
     };
-    chain.kill(chain.all());
-    chain.each(chain.all(), "rm v#/data/shares/000000/00000000[25]");
-    chain.start(chain.all());
-    chain.goes_on();
+    lose_two_volumes(&mut chain);
 
     for id in chain.all() {
-        chain.kill(id..id + 1);
-        chain.each(id..id + 1, "find v#/data -mindepth 1 -maxdepth 1 ! -name shares -exec rm -r {} +");
-        chain.start(id..id + 1);
-        chain.votes_in(1, chain.all());
-        assert!(chain.metric(id, "snapshots_joined_total") > 0.);
+        move_to_a_new_disk(&mut chain, id, 1);
         // Below both gaps, between them, and above.
         for height in [2, 6, 10, 13, 19] {
             let proof = chain.path_in(id, &format!("/v1/history/{height}"), "");
@@ -179,4 +188,26 @@ fn lost_volumes_hide_no_earlier_one_from_validators_that_have_joined_by_snapshot
     chain.each(chain.all(), "rm v#/data/history");
     chain.start(chain.all());
     all_give_them(&chain);
+}
+
+/// A known issue. No root covers the lost volumes while the old disks are there, so no path can take their nodes along.
+#[test]
+#[should_panic(expected = "the intact block has no path")]
+fn a_block_below_a_lost_volume_has_a_path_though_all_have_leapt_before_the_first_root() {
+    let mut chain = Chain::prepare_with(&[25; 4], 0, "--replay-window 12");
+    chain.all().for_each(|id| chain.keep_few_blocks(id));
+    chain.launch();
+    eventually("all drop them", || chain.all().all(|id| chain.metric(id, "first_whole_height") > 30.));
+    let header = chain.header(0, 2);
+    lose_two_volumes(&mut chain);
+    for id in chain.all() {
+        move_to_a_new_disk(&mut chain, id, 0);
+        eventually("it has the peaks", || chain.status(id)["lacks_history"] == false);
+    }
+    chain.propose("--stake v0=26", chain.all());
+    chain.enact();
+    chain.votes_in(1, chain.all());
+    assert_eq!(chain.header(0, 2), header, "far worse than is known: the block itself is hidden");
+    std::thread::sleep(std::time::Duration::from_secs(10));
+    assert!(chain.answer(0, "/v1/history/2")["header"] == header, "the intact block has no path");
 }
