@@ -243,3 +243,18 @@ fn restored_blocks_do_not_go_on_the_word_of_peers_whose_shares_have_rotted_unrea
     world.run_for(10.0);
     world.check(4, Question::Block(1), 1);
 }
+
+#[test]
+fn a_validator_does_not_say_that_it_wants_no_block_before_it_has_tried_its_retained_volumes() {
+    let mut world = World::new(&[1], &[5; 8]);
+    (world.members[0].disk.room, world.members[0].disk.damaged) = (tidewater_chain::Height::MAX, 6);
+    world.run_until(|world| {
+        let (archivist, disk) = (world.members[0].archivist.as_ref().unwrap(), &world.members[0].disk);
+        let wanted = archivist.wanted(disk, 1);
+        assert!(wanted.is_some() || !archivist.has_surveyed(disk), "it needs no block");
+        wanted == Some(5..=8)
+    });
+    world.members[0].disk.damaged = 0;
+    world
+        .run_until(|world| world.members[0].archivist.as_ref().unwrap().has_surveyed(&world.members[0].disk));
+}
