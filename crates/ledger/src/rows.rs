@@ -19,7 +19,8 @@ use crate::table::ahead;
 /// What a free number shows.
 pub(crate) const NOBODY: Address = Address([0; 32]);
 
-const CHUNK: usize = 1 << 12;
+/// The allocator deals in 64 KiB, with a head of its own, and in huge pages slack takes memory. So many just fit three.
+const CHUNK: usize = 4_000;
 
 /// A view is taken on the thread that votes, so it shares the chunks in groups of so many.
 const GROUP: usize = 1 << 8;

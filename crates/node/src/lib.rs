@@ -15,6 +15,8 @@ mod bearings;
 mod config;
 pub mod files;
 mod hooks;
+#[cfg(target_os = "linux")]
+mod huge_pages;
 mod identity;
 mod intent_requests;
 mod intents;
