@@ -36,8 +36,8 @@ pub(super) fn points<V: Instructions>(batch: &[Signed]) -> Vec<Option<Decoded>> 
         decode(places, &from_fn(|lane| x.get(lane).copied().unwrap_or_default()), &mut points);
     }
 
-    let (unknown, mut rng) =
-        (Vec::from_iter((0..points.len()).filter(|&at| points[at].is_none())), rand::rng());
+    let unknown = Vec::from_iter((0..points.len()).filter(|&at| points[at].is_none()));
+    let (mut new_keys, mut rng) = (Vec::with_capacity(unknown.len() - batch.len()), rand::rng());
     for places in unknown.chunks(CHAINS * V::COUNT) {
         let chains: [_; CHAINS] =
             from_fn(|chain| encodings(places.chunks(V::COUNT).nth(chain).unwrap_or_default()));
@@ -47,11 +47,11 @@ pub(super) fn points<V: Instructions>(batch: &[Signed]) -> Vec<Option<Decoded>> 
         );
         for (places, x) in places.chunks(V::COUNT).zip(&found) {
             decode(places, x, &mut points);
-            for (&place, &x) in places.iter().zip(x).filter(|&(&place, _)| place >= batch.len()) {
-                known_keys::remember(encoding(place), x, rng.random());
-            }
+            let keys = places.iter().zip(x).filter(|&(&place, _)| place >= batch.len());
+            new_keys.extend(keys.map(|(&place, &x)| (encoding(place), x)));
         }
     }
+    known_keys::remember(&new_keys, || rng.random());
     points
 }
 
@@ -73,7 +73,7 @@ mod tests {
         let (right, _) = (decoded(&key), decoded(&other));
         let [x, others_x] = [key, other].map(|key| guess(&key).unwrap());
         for wrong in [[0; 4], others_x, [x[0], x[1], others_x[2], others_x[3]]] {
-            known_keys::remember(&key, wrong, 0);
+            known_keys::remember(&[(&key, wrong)], || 0);
             assert_eq!(decoded(&key), right);
             assert_eq!(guess(&key), Some(x));
         }
