@@ -39,8 +39,10 @@ pub enum Notice {
         verdicts: Vec<Admission>,
         /// Any transfer that is submitted by then will be final as soon as if it were submitted now.
         unhurried_until: Instant,
-        /// Whether a new transfer would now be called busy, whoever sent it.
+        /// Whether a new transfer would now be called busy, though its sender does not flood.
         is_full: bool,
+        /// How many more to let in, once that has been so.
+        ration: usize,
     },
     /// Sent by [`Progress::announce`].
     Final {

@@ -159,6 +159,14 @@ impl Traffic {
         Spans::new(self.offers.iter().map(Offer::honest_wait_us).collect())
     }
 
+    /// See [`Spans::in_order`].
+    pub(super) fn waits_in_order(&self) -> Spans {
+        Spans::in_order(
+            self.offers.iter().map(|offer| offer.scheduled_us).collect(),
+            self.receipts_us().collect(),
+        )
+    }
+
     /// When each receipt came.
     pub(super) fn receipts_us(&self) -> impl Iterator<Item = Micros> {
         self.offers

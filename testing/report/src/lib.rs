@@ -54,6 +54,7 @@ pub struct Report {
     all: Latency,
     p99_settled_ms: Option<f64>,
     honest_p99_ms: Option<f64>,
+    p99_in_order_ms: Option<f64>,
     /// Those that took effect.
     committee_changes: usize,
     boundary_p99_ms: Option<f64>,
@@ -151,6 +152,7 @@ impl Report {
             all: Latency::from(&traffic.waits(|_| true)),
             p99_settled_ms: traffic.waits(|offer| offer.scheduled_us >= settled_us).percentile_ms(99.0),
             honest_p99_ms: traffic.honest_waits().percentile_ms(99.0),
+            p99_in_order_ms: traffic.waits_in_order().percentile_ms(99.0),
             committee_changes: history.boundaries_us.len(),
             boundary_p99_ms: traffic.waits(|offer| is_near_boundary(offer.scheduled_us)).percentile_ms(99.0),
             boundaries_s: history

@@ -25,6 +25,14 @@ impl Spans {
         Self(spans)
     }
 
+    /// The waits if the same receipts had gone to the transfers in the order in which those were offered.
+    pub fn in_order(offered: Vec<Micros>, receipts: Vec<Micros>) -> Self {
+        let [Self(offered), Self(receipts)] = [offered, receipts].map(Self::new);
+        let mut waits = Vec::from_iter(offered.iter().zip(receipts).map(|(at, receipt)| receipt - at));
+        waits.resize(offered.len(), NEVER);
+        Self::new(waits)
+    }
+
     pub(crate) fn count(&self) -> u64 {
         self.0.len() as u64
     }

@@ -50,6 +50,9 @@ pub(super) struct Intake {
     refusals: Mutex<Refusals>,
 }
 
+/// The ticket of the empty batch that asks the machine for a ration.
+pub(super) const RATION_TICKET: u64 = u64::MAX;
+
 impl Intake {
     pub(super) fn new(node: Arc<Service>) -> Self {
         let (scheduler, next_ticket, tickets) = Default::default();
@@ -85,9 +88,9 @@ impl Intake {
             match checkers.as_ref().filter(|_| waiters.len() >= LEAST_HANDED_OVER) {
                 Some(Checkers { pool, .. }) => {
                     let intake = self.clone();
-                    pool.spawn_blocking(move || (intake.submit(waiters), drop(thread)));
+                    pool.spawn_blocking(move || (intake.submit(queue, waiters), drop(thread)));
                 }
-                None => self.submit(waiters),
+                None => self.submit(queue, waiters),
             }
             if is_full {
                 yield_now().await;
@@ -95,12 +98,12 @@ impl Intake {
         }
     }
 
-    fn submit(&self, mut waiters: Vec<Waiter>) {
+    fn submit(&self, queue: Queue, mut waiters: Vec<Waiter>) {
         if self.node.is_trailing() {
             return waiters.into_iter().for_each(|waiter| waiter.answer(Outcome::rejected(Code::CatchingUp)));
         }
-        // A refusal may have begun while they queued.
-        self.refuse_early(&mut waiters);
+        // What strangers send may cost them nothing, so it must not use up the room of others.
+        self.refuse_early(&mut waiters, queue == Queue::Merchants);
         let (batch, signed) = check(&self.node, waiters);
         if signed.is_empty() {
             return;
@@ -137,14 +140,31 @@ impl Intake {
         verdicts.iter().any(|it| matches!(it, Admission::Busy { .. }))
     }
 
-    /// Answers the lines of streams for which the machine has just had no room. A request of its own costs more than its check.
-    pub(super) fn refuse_early(&self, waiters: &mut Vec<Waiter>) {
-        let (refusals, now, wait) = (self.refusals.lock(), Instant::now(), Cell::new(None));
+    /// How often to [ask](Self::ask_for_ration), in an overload.
+    pub(super) fn ration_time(&self) -> Option<Duration> {
+        self.refusals.lock().ration_time()
+    }
+
+    /// Says whether an answer will come.
+    pub(super) fn ask_for_ration(&self) -> bool {
+        self.node.backend.submit(RATION_TICKET, Batch::with_ids(Vec::new(), Vec::new()))
+    }
+
+    pub(super) fn on_ration(&self, ration: usize) {
+        self.refusals.lock().renew(Instant::now(), ration);
+    }
+
+    /// Answers the lines of streams for which the machine has no room. The others may `count` against its ration. A request of its own
+    /// costs more than its check.
+    pub(super) fn refuse_early(&self, waiters: &mut Vec<Waiter>, count: bool) {
+        let (mut refusals, now, wait) = (self.refusals.lock(), Instant::now(), Cell::new(None));
         let is_refused = |waiter: &mut Waiter| {
             let payment = &waiter.transfer.payment;
             let is_order =
                 payment.amount == 0 && self.node.chain.money_at(self.node.height() + 1).is_guardians(payment);
-            wait.set(waiter.line.filter(|_| !is_order).and_then(|_| refusals.of(now, &payment.sender)));
+            wait.set(
+                waiter.line.filter(|_| !is_order).and_then(|_| refusals.of(now, &payment.sender, count)),
+            );
             wait.get().is_some()
         };
         let refused = Vec::from_iter(waiters.extract_if(.., is_refused).map(|it| (it, wait.get())));

@@ -1,4 +1,4 @@
-//! Says `busy` to a flood without a look at its signatures, for a moment after the machine has said so.
+//! Says `busy` without a look at the signatures: to a sender's flood, and to all that an overloaded machine has no room for.
 //!
 //! Only the machine's verdicts begin a refusal, and it sees only transfers that are well signed. So forgeries in a sender's name
 //! neither use its room nor keep it refused.
@@ -8,13 +8,16 @@ use std::time::{Duration, Instant};
 use foldhash::HashMap;
 use tidewater_chain::Address;
 
-/// So many of a sender's transfers must be turned away for it to be a flood. One that only sends a few again, to learn what has
+/// So many transfers must be turned away for them to be a flood. One who only sends a few again, to learn what has
 /// become of them, is given the machine's own answer.
 const FLOOD: usize = 16;
 
-/// The part of the time that it names, for which a `busy` stands. The machine holds back several times as much work, so it never
-/// runs dry meanwhile.
+/// The part of the time that it names, for which a sender's `busy` stands.
 const STANDS_ONE_IN: u32 = 2;
+
+/// In an overload the machine is asked for a ration so many times within the wait that it names. It holds back several times as
+/// much as leaves it meanwhile, so it never runs dry.
+const RATIONS_PER_WAIT: u32 = 8;
 
 /// More senders than this are no few hot ones.
 const MOST_SENDERS: usize = 1024;
@@ -34,19 +37,30 @@ impl Spell {
     }
 }
 
+/// In an overload, no more lines are checked than the machine has room for.
+struct Ration {
+    left: usize,
+    /// When a line was last refused for want of it.
+    short_at: Instant,
+    retry_after: Duration,
+}
+
 #[derive(Default)]
 pub(super) struct Refusals {
     senders: HashMap<Address, Spell>,
     everybody: Option<Spell>,
+    ration: Option<Ration>,
 }
 
 impl Refusals {
-    /// The machine has called these senders' transfers busy. If it `is_full`, it would say so to any sender.
+    /// The machine has called these senders' transfers busy. If it `is_full`, it would say so to others too.
     pub(super) fn note(&mut self, now: Instant, refused: &[(Address, Duration)], is_full: bool) {
         self.senders.retain(|_, spell| now < spell.until);
         for &(sender, retry_after) in refused {
-            if is_full {
-                self.everybody = Some(Spell::extend(self.everybody, now, retry_after));
+            if is_full
+                && self.everybody.insert(Spell::extend(self.everybody, now, retry_after)).count >= FLOOD
+            {
+                self.ration = Some(Ration { left: 0, short_at: now, retry_after });
             }
             let last = self.senders.get(&sender).copied();
             if last.is_some() || self.senders.len() < MOST_SENDERS {
@@ -55,10 +69,29 @@ impl Refusals {
         }
     }
 
-    /// When to come back, if a transfer that names `sender` is to be turned away unchecked.
-    pub(super) fn of(&self, now: Instant, sender: &Address) -> Option<Duration> {
-        let mut spells = self.everybody.iter().chain(self.senders.get(sender));
-        spells.find(|it| it.count >= FLOOD && now < it.until).map(|it| it.retry_after)
+    /// How long a ration lasts, while there is one.
+    pub(super) fn ration_time(&self) -> Option<Duration> {
+        self.ration.as_ref().map(|it| it.retry_after / RATIONS_PER_WAIT)
+    }
+
+    /// The machine has `room` for so many. The overload is over once those who were last refused have had time to come back.
+    pub(super) fn renew(&mut self, now: Instant, room: usize) {
+        self.ration.take_if(|it| now >= it.short_at + it.retry_after * 2);
+        self.ration.iter_mut().for_each(|it| it.left = room);
+    }
+
+    /// When to come back, if a transfer that names `sender` is to be turned away unchecked. Otherwise it goes on, and may `count` against the ration.
+    pub(super) fn of(&mut self, now: Instant, sender: &Address, count: bool) -> Option<Duration> {
+        if let Some(spell) = self.senders.get(sender).filter(|it| it.count >= FLOOD && now < it.until) {
+            return Some(spell.retry_after);
+        }
+        let ration = self.ration.as_mut()?;
+        if ration.left == 0 {
+            ration.short_at = now;
+            return Some(ration.retry_after);
+        }
+        ration.left -= usize::from(count);
+        None
     }
 }
 
@@ -74,21 +107,23 @@ mod tests {
     fn only_the_sender_of_a_flood_is_refused_and_only_for_a_moment() {
         let (mut refusals, now) = (Refusals::default(), Instant::now());
         refusals.note(now, &[(HOT, SLOT); FLOOD - 1], false);
-        assert_eq!(refusals.of(now, &HOT), None);
+        assert_eq!(refusals.of(now, &HOT, true), None);
         refusals.note(now, &[(HOT, SLOT), (OTHER, SLOT)], false);
-        assert_eq!([HOT, OTHER].map(|it| refusals.of(now, &it)), [Some(SLOT), None]);
-        assert_eq!(refusals.of(now + SLOT / 2, &HOT), None);
+        assert_eq!([HOT, OTHER].map(|it| refusals.of(now, &it, true)), [Some(SLOT), None]);
+        assert_eq!(refusals.of(now + SLOT / 2, &HOT, true), None);
     }
 
     #[test]
-    fn a_full_machine_has_everybody_refused_and_a_crowd_takes_bounded_memory() {
+    fn a_full_machine_gets_only_what_it_has_room_for_until_that_is_enough_and_a_crowd_takes_bounded_memory() {
         let (mut refusals, now) = (Refusals::default(), Instant::now());
         let crowd = (0..4 * MOST_SENDERS as u32).map(tidewater_chain::testing::TestNumbering::address);
         refusals.note(now, &Vec::from_iter(crowd.map(|it| (it, SLOT))), true);
-        assert_eq!(
-            [0, 3, 4].map(|at| refusals.of(now + SLOT * at / 8, &OTHER)),
-            [Some(SLOT), Some(SLOT), None]
-        );
-        assert_eq!(refusals.senders.len(), MOST_SENDERS);
+        assert_eq!((refusals.of(now, &OTHER, true), refusals.senders.len()), (Some(SLOT), MOST_SENDERS));
+        let passed = [(0, 30), (1, 0), (2, 500), (2, 40), (4, 10)].map(|(slots, room)| {
+            let now = now + SLOT * slots;
+            refusals.renew(now, room);
+            (0..100).filter(|_| refusals.of(now, &OTHER, true).is_none()).count()
+        });
+        assert_eq!((passed, refusals.ration_time()), ([30, 0, 100, 40, 100], None));
     }
 }

@@ -5,14 +5,16 @@ use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use foldhash::HashMap;
+use futures_util::future::OptionFuture;
 use smallvec::SmallVec;
 use tidewater_api::Code;
 use tidewater_chain::{Batch, Block, Height, SharedProof, TransferId};
 use tidewater_ledger::Rejection;
 use tidewater_validator::Admission;
 use tokio::sync::Semaphore;
-use tokio::time::{MissedTickBehavior, interval};
+use tokio::time::{MissedTickBehavior, interval, sleep_until};
 
+use super::intake::RATION_TICKET;
 use super::settle::settle;
 use super::{IfUnpayable, Intake, MAX_BATCH, Outcome, Placed, Seats, Waiter};
 use crate::progress::{Notice, Notices};
@@ -53,10 +55,20 @@ pub(super) async fn serve(intake: Arc<Intake>, seats: Seats, mut notices: Notice
     };
     let mut sweeps = interval(SWEEP_INTERVAL);
     sweeps.set_missed_tick_behavior(MissedTickBehavior::Delay);
+    // `None` while the machine is being asked, for two answers close together would give the same room twice.
+    let mut rationed_at = Some(Instant::now());
     loop {
+        let ask_at = rationed_at.zip(intake.ration_time()).map(|(at, time)| at + time);
         tokio::select! {
+            Some(()) = OptionFuture::from(ask_at.map(|at| sleep_until(at.into()))) => {
+                rationed_at = (!intake.ask_for_ration()).then(Instant::now);
+            }
             notice = notices.recv() => match notice {
-                Some(Notice::Admitted { ticket, verdicts, unhurried_until, is_full }) => {
+                Some(Notice::Admitted { ticket: RATION_TICKET, ration, .. }) => {
+                    intake.on_ration(ration);
+                    rationed_at = Some(Instant::now());
+                }
+                Some(Notice::Admitted { ticket, verdicts, unhurried_until, is_full, .. }) => {
                     let waiters = intake.redeem(ticket);
                     let is_busy = intake.on_verdicts(&waiters, &verdicts, is_full);
                     intake.take_time(if is_busy { Instant::now() + BUSY_FOR } else { unhurried_until });

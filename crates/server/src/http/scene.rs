@@ -1,7 +1,7 @@
 //! The real routes and desk for tests, on a paused clock. Work takes no time there, so a `busy` is never the machine's doing.
 //! The lanes are left out, and have their own tests.
 
-use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
+use std::sync::atomic::{AtomicBool, AtomicUsize, Ordering::Relaxed};
 use std::time::Instant;
 
 use futures_util::future::BoxFuture;
@@ -34,21 +34,31 @@ pub(super) struct Stalled {
     pub(super) admitted: AtomicUsize,
     /// The sender whose transfers are busy instead.
     pub(super) hot: Mutex<Option<Address>>,
+    /// Every transfer is busy.
+    pub(super) is_full: AtomicBool,
     /// How many more barriers pass.
     pub(super) barriers: Semaphore,
 }
 
 impl Backend for Stalled {
     fn submit(&self, ticket: u64, batch: Batch) -> bool {
+        let is_full = self.is_full.load(Relaxed);
         let verdict =
             |transfer: &tidewater_chain::Transfer| match *self.hot.lock() == Some(transfer.payment.sender) {
                 true => Admission::Busy { retry_after: std::time::Duration::from_secs(3600) },
+                false if is_full => Admission::Busy { retry_after: std::time::Duration::from_secs(8) },
                 false => Admission::Pending,
             };
         let verdicts = Vec::from_iter(batch.transfers().iter().map(verdict));
         self.admitted.fetch_add(verdicts.len(), Relaxed);
         self.progress
-            .notify(Notice::Admitted { ticket, verdicts, unhurried_until: Instant::now(), is_full: false })
+            .notify(Notice::Admitted {
+                ticket,
+                verdicts,
+                unhurried_until: Instant::now(),
+                is_full,
+                ration: if is_full { 0 } else { usize::MAX },
+            })
             .is_ok()
     }
 
@@ -125,6 +135,7 @@ impl Scene {
             shelf: vec![snapshot].into(),
             admitted: 0.into(),
             hot: None.into(),
+            is_full: false.into(),
             barriers: Semaphore::new(0),
         });
         let verifier = RememberingVerifier::new(chain).into();

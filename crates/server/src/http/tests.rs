@@ -189,6 +189,34 @@ async fn a_flood_is_told_when_to_come_back_unchecked_but_forgeries_get_no_sender
     assert_eq!(scene.backend.admitted.load(SeqCst), 101);
 }
 
+#[tokio::test(start_paused = true)]
+async fn a_full_machine_has_nothing_checked_until_it_says_that_it_has_room() {
+    let scene = Scene::new().await;
+    // Refusals go by the real clock.
+    tokio::time::resume();
+    let Scene { backend, test, .. } = &*scene;
+    let lines = |count| {
+        let transfers =
+            Vec::from_iter((0..count).map(|number| test.transfer(number % 10, 11, 1, number.into(), 9)));
+        scene.ask(
+            Asker::default(),
+            "/v1/transfers/stream",
+            Some(tidewater_api::transfer_lines(&transfers, true).into()),
+        )
+    };
+    backend.is_full.store(true, SeqCst);
+    for _ in 0..10 {
+        whole(lines(20).await).await;
+        sleep(Duration::from_millis(500)).await;
+    }
+    assert_eq!(backend.admitted.load(SeqCst), 20);
+    backend.is_full.store(false, SeqCst);
+    while backend.admitted.load(SeqCst) == 20 {
+        let _stream = lines(1).await;
+        sleep(Duration::from_millis(100)).await;
+    }
+}
+
 /// They are never refused unchecked themselves, so they could keep streams out for as long as they went on.
 #[tokio::test(start_paused = true)]
 async fn single_requests_that_are_busy_keep_no_stream_from_the_machine() {

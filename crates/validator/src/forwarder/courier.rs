@@ -125,6 +125,12 @@ impl Courier {
         self.unsent.len()
     }
 
+    /// About how long the first of the unsent has been here.
+    pub(super) fn longest_wait(&self, now: Time) -> Duration {
+        let first = self.unsent.len().min(self.arrivals.len()).checked_sub(1);
+        first.map_or(Duration::ZERO, |place| now.saturating_since(self.arrivals[place]))
+    }
+
     /// How many new transfers have come in the last two slots, which is how long a slow leader takes to answer.
     pub(super) fn inflow(&self, now: Time) -> usize {
         self.arrivals.partition_point(|&at| now < at + self.timing.slot * 2)

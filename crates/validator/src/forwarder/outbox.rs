@@ -112,13 +112,14 @@ impl Weight {
         if self == Self::Piled { Traffic::Pile } else { Traffic::Ordinary }
     }
 
-    pub(super) fn fits(self, held: usize, room: usize) -> bool {
+    /// How much of `room` is open to it, beside what is `held`.
+    pub(super) fn left(self, held: usize, room: usize) -> usize {
         let eighths = match self {
             Self::Light => 8,
             Self::Fair => 7,
             Self::Piled => 6,
         };
-        held < room * eighths / 8
+        (room * eighths / 8).saturating_sub(held)
     }
 }
 
@@ -183,9 +184,10 @@ impl Outbox {
         self.tally.senders.fair_share(room)
     }
 
-    /// Whether memory allows another transfer of such a sender.
-    pub(super) fn has_room(&self, weight: Weight, full_block: usize) -> bool {
-        self.len() < PENDING_BLOCKS * full_block && weight.fits(self.waiting(), WAITING_BLOCKS * full_block)
+    /// How many more transfers of such senders memory allows.
+    pub(super) fn room(&self, weight: Weight, full_block: usize) -> usize {
+        let pending = (PENDING_BLOCKS * full_block).saturating_sub(self.len());
+        pending.min(weight.left(self.waiting(), WAITING_BLOCKS * full_block))
     }
 
     /// Gets ready to be asked about each of these.
@@ -319,7 +321,7 @@ impl Outbox {
     ) -> Option<Result<bool, Rejection>> {
         let payment = self.get(handle).filter(|it| it.stage == Stage::Unpayable)?.transfer.payment;
         let promised = self.promised_by(&payment.sender);
-        let fits = Weight::of(promised.0, 0).fits(self.waiting(), WAITING_BLOCKS * full_block);
+        let fits = Weight::of(promised.0, 0).left(self.waiting(), WAITING_BLOCKS * full_block) > 0;
         let goes_on = ledger.check_funds_among(&payment, promised).map(|()| fits);
         if goes_on == Ok(true) {
             self.tally.restage(&mut self.pending[handle.place], Stage::Waiting);

@@ -52,6 +52,7 @@ impl Figures<'_> {
             "forecast": self.stage.machines,
             "p99_settled_ms": self.waits(&(settled..self.run.end), |_| true).percentile_ms(99.0),
             "honest_p99_ms": all.percentile_ms(99.0),
+            "p99_in_order_ms": self.waits_in_order().percentile_ms(99.0),
             "final_per_s": self.final_per_s(&load),
             "by_region": self.by_region(self.run),
             "by_step": self.steps(&finals),
@@ -92,6 +93,12 @@ impl Figures<'_> {
         let offered = diaries().flat_map(|diary| &diary.offered).filter(|at| during.contains(at)).count();
         waits.resize(offered.max(waits.len()), NEVER);
         Spans::new(waits)
+    }
+
+    fn waits_in_order(&self) -> Spans {
+        let offered = self.diaries.iter().flat_map(|diary| &diary.offered).map(|at| at / US);
+        let receipts = self.diaries.iter().flat_map(|diary| &diary.waits).map(|(at, wait)| (at + wait) / US);
+        Spans::in_order(offered.collect(), receipts.collect())
     }
 
     fn by_region(&self, during: &Range<Nanos>) -> BTreeMap<&String, Latency> {

@@ -76,7 +76,7 @@ impl Desk {
     }
 
     fn has_room(&self) -> bool {
-        self.outbox.has_room(Weight::Light, DEFAULT_BLOCK_LIMIT)
+        self.outbox.room(Weight::Light, DEFAULT_BLOCK_LIMIT) > 0
     }
 }
 
