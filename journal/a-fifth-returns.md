@@ -18,21 +18,22 @@ No signature is checked twice. A fetched block that is proven final has only its
 
 ## Pauses
 
-On a machine that stands still, [the download throttled itself](bugs/bug-1210-our-pauses-taken-for-loss.md). These have missed 14 s at 48,000/s. The figure is when the last had caught up, in s, and each is one seed.
+On a machine that stands still, [the download throttled itself](bugs/bug-1210-our-pauses-taken-for-loss.md). These have missed 14 s at 48,000/s. The figure is when the last had caught up, in s, and seeds are apart by semicolons.
 
 | who returns | before | after |
 |---|---|---|
 | one of ten, stopped for 65% of the time in bursts of 200 ms | over 20; over 20 | 14.5; 12.7 |
-| three of twenty on three cores, likewise | over 21 | 19.1 |
-| on three cores, 55% in bursts of 100 ms | 13.1 | 11.1 |
-| on two cores, 55% in bursts of 20 ms | 11.7; 12.9 | 10.2; 10.5 |
-| on one core, 20% in bursts of 20 ms | 15.6 | **18.2** |
+| three of twenty on three cores, likewise | over 21; over 21 | 13.7; 17.3 |
+| on three cores, 55% in bursts of 100 ms | 13.1 | 13.1 |
+| on two cores, 55% in bursts of 20 ms | 11.7; 12.9; 11.4 | 10.2; 10.5; 9.9 |
+| on one core, 20% in bursts of 20 ms | 15.6 | **18.7** |
 | **real processes:** one of seven at 20,000/s, away for 20 s, 70% in bursts of 200 ms | 29.6, once the load had ended | 22.2 |
 
 The real one fetched its 52 blocks in 16 s, where it had taken 28 s for 44. The changes to the pacer were not run apart from each other.
 
-The machine of one core can hardly follow the chain at all. While it executed what it had kept, its inbox fell behind. The blocks whose pieces lay there then seemed lacking, and it asked for 33 MB of them at once, as live repair.
-So one whose inbox is 260 ms behind now fetches final blocks as bulk, as does one who is far behind. The three middle rows and that one are from before this rule.
+The machine of one core can hardly follow the chain at all, and its figures mean little. On both builds its validators had caught up only with old news, and were still five blocks or more behind at the end.
+While one executed what it had kept, its inbox fell behind. The blocks whose pieces lay there then seemed lacking, and it asked for 33 MB of them at once, as live repair.
+So one whose inbox is 260 ms behind now fetches final blocks as bulk, as does one who is far behind. The rule for the inbox took that run's repair from 537 to 500 MB, and made it no sooner. Without it, the third row had 11.1.
 
 ## What the others pay
 
