@@ -32,7 +32,7 @@ A leader's core thread is as flat. Among three validators, with clients, no func
 
 **An earlier page was wrong about huge pages.** `MIMALLOC_ALLOW_THP=1` gave [nothing](one-among-1200.md#a-fourth-pass-prefetches-in-bursts) because it got none: the lab forbids them to itself, and its children inherit that.
 
-**Slack takes memory in a huge page.** At first a validator grew by 180 MB. A chunk of rows was 16 bytes over three of the allocator's slices of 64 KiB, and took four. One row fewer did not help, for the allocator has a head of its own. With 4,000 rows ten million accounts span 459 MB, and not 611.
+**Slack takes memory in a huge page.** At first a validator grew by 180 MB. A chunk of rows was 16 bytes over three of the allocator's slices of 64 KiB, and took four. One row fewer did not help, for the allocator has a head of its own. With 4,000 rows ten million accounts span 459 MB, and not 611, and a validator takes 765 MB where it took 730.
 
 ## Tried, and left out
 
@@ -40,6 +40,7 @@ A leader's core thread is as flat. Among three validators, with clients, no func
 |---|---|---|
 | Huge pages for the whole heap, all the time | 622 to 569, once, and 210 MB more | Clearing fresh ones took 23 ms a second, on the core too. They [have stalled validators](full-blocks.md) |
 | [A reserve of huge pages](patches/heap-reserve.patch), touched at the start and never given back. It applies to `e14c1140` | about 2% here | It guesses the load from the ledger's size, and has to trick the allocator into preferring it. 160 MB were used up within 15 s |
+| [Points that stay where they were decoded, and one conversion less for each bucket](patches/leaner-sum.patch). It applies to `91561017` | about 1% of a signature's check, and 2 to 3% in batches of 256 | Other work had that code at the time. It has only been timed, on valid signatures, and not tested |
 | Never giving memory back | 1%; a third fewer page faults, for 40 MB more | A flood's memory would stay |
 
 ## Not built
