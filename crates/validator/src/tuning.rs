@@ -56,6 +56,9 @@ pub struct Tuning {
     /// off, for they need whole signatures to rewrite a slice.
     #[serde(skip)]
     pub halves_signatures: bool,
+    /// Whether our blocks use the reserve only while the chain keeps up. No config file sets it: the lab's liars turn it off.
+    #[serde(skip)]
+    pub guards_reserve: bool,
     /// Whether to tell peers that our anchor outlasts a reboot. This is set from the config's settings for the anchor.
     #[serde(skip)]
     pub resumes_alone: bool,
@@ -94,6 +97,7 @@ impl Default for Tuning {
             last_resort: Duration::from_secs(600),
             retained_blocks: DEFAULT_RETAINED_BLOCKS,
             halves_signatures: true,
+            guards_reserve: true,
             resumes_alone: false,
         }
     }

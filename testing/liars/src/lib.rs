@@ -46,6 +46,7 @@ pub fn corrupt(
 ) -> Box<dyn Machine> {
     validator.share_key();
     validator.keep_signatures_whole();
+    validator.unguard_reserve();
     let plot = Plot::new(lie, validator.id(), signer, chain, accomplices, seed);
     if matches!(lie, Lie::Resign | Lie::Amplify) {
         return Box::new(ahead::Ahead::new(validator, plot, seed));

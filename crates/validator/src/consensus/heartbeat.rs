@@ -5,7 +5,6 @@
 use std::time::Duration;
 
 use tidewater_chain::{Slot, ValidatorId, ValidatorSet, Window};
-use tidewater_votor::SKIP_AHEAD_WINDOWS;
 
 use super::collectors::{self, Round};
 use super::outlook::Outlook;
@@ -101,10 +100,10 @@ impl Heartbeat {
     }
 }
 
-/// Pings the coming leaders whose last word is overdue.
+/// Pings the coming leaders whose last word is overdue, up to so many windows `ahead`.
 ///
 /// A busy machine can lose three words running to a good part of the stake, and a pre-vote is never withdrawn.
-pub(super) fn hail_leaders(cx: &mut Context, peers: &Peers, outlook: Outlook) {
+pub(super) fn hail_leaders(cx: &mut Context, peers: &Peers, outlook: Outlook, ahead: u64) {
     if !outlook.relies_on_collectors(cx) || !peers.presence().turn().is_multiple_of(HAIL_TICKS) {
         return;
     }
@@ -113,7 +112,7 @@ pub(super) fn hail_leaders(cx: &mut Context, peers: &Peers, outlook: Outlook) {
         heard_within(cx.timing.silence)
             && !heard_within(cx.spaced(cx.timing.word_after_word + cx.timing.jitter))
     };
-    let coming = cx.coming_leaders(outlook.votor.ready_window().first(), SKIP_AHEAD_WINDOWS + 1);
+    let coming = cx.coming_leaders(outlook.votor.ready_window().first(), ahead + 1);
     for leader in coming.filter(is_overdue).collect::<Vec<_>>() {
         cx.effects.send(leader, peers.ping(cx.now));
     }

@@ -35,7 +35,11 @@ impl Reserve {
 
     /// How much of `limit` we may use now.
     pub(super) fn allow(&self, cx: &Context, limit: usize) -> usize {
-        if cx.now < self.closed_until { without_reserve(cx.rules(), limit) } else { limit }
+        if cx.now < self.closed_until && cx.tuning.guards_reserve {
+            without_reserve(cx.rules(), limit)
+        } else {
+            limit
+        }
     }
 }
 

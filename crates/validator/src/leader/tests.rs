@@ -2,7 +2,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use tidewater_chain::testing::{BALANCE, TestChain};
-use tidewater_chain::{Claim, DEFAULT_BLOCK_LIMIT, Hash, Vote};
+use tidewater_chain::{Claim, DEFAULT_BLOCK_LIMIT, Hash, Signer, Vote};
 
 use super::*;
 use crate::policy::leader::MAX_TRIES;
@@ -345,6 +345,29 @@ fn with_three_transfers(protocol: u16, footing: fn(BlockId) -> Footing) -> (Firs
 }
 
 #[test]
+fn the_reserve_is_left_unused_by_a_strained_leader_and_in_a_block_that_lacked_its_parent() {
+    let room = |footing: fn(BlockId) -> Footing, waiting_percent| {
+        let mut test = TestChain::with_protocol(&[1; 5], 3);
+        let mut genesis = test.chain.genesis().clone();
+        genesis.parameters.block_transfers = 32_000;
+        test.chain = tidewater_chain::Chain::reopen(genesis).unwrap().into();
+        let (me, shape) = (test.chain.leader(1), Shape { limit: 32_000, ..SHAPE });
+        let mut bench = Bench::of(test, me);
+        let mut ours = Leader::new(&bench.cx, &bench.committee, 1, &Recovered::default());
+        let Bench { cx, peers, .. } = &mut bench;
+        let (place, close_at) = ((1, footing(cx.chain.genesis_block())), cx.now + cx.timing.slot);
+        ours.builder = Some(ours.begin_block(cx, peers, place, close_at, shape));
+        cx.starvation.percent = waiting_percent;
+        ours.guard_reserve(&bench.cx, view!(bench));
+        ours.poll(&mut bench.cx, view!(bench), Some(1), shape);
+        ours.builder.unwrap().room()
+    };
+    let rooms =
+        [room(Footing::Ready, 0.0), room(Footing::Ready, 50.0), room(|it| Footing::Above(it, None), 0.0)];
+    assert_eq!(rooms, [32_000, 24_000, 24_000]);
+}
+
+#[test]
 fn signatures_are_halved_from_protocol_3_on_in_a_block_that_has_had_its_parent_from_the_start() {
     let above: fn(_) -> _ = |block| Footing::Above(block, None);
     for (protocol, footing, is_halved) in
@@ -401,4 +424,86 @@ fn no_number_of_an_older_forwarder_marks_a_pile() {
         checked_as
     });
     assert_eq!(taken_as, [Traffic::Ordinary, Traffic::Pile]);
+}
+
+/// The leader of a window that is so many after the ready one, which is returned too. It leads none between.
+fn leader_ahead_by(windows: u64) -> (First, Window) {
+    let test = TestChain::new(&[1; 20]);
+    let leads = |window| test.chain.leader(Window(window).first());
+    let ready = Window(
+        (1..).find(|&it| (it..it + windows).all(|other| leads(other) != leads(it + windows))).unwrap(),
+    );
+    let me = leads(ready.0 + windows);
+    let mut bench = Bench::of(test, me);
+    let ours = Leader::new(&bench.cx, &bench.committee, 1, &Recovered::default());
+    (1..ready.first()).for_each(|slot| bench.certify(Claim::Skip(slot)));
+    bench.consensus.vote_from(ready.first());
+    bench.cx.effects.on_synced(u64::MAX);
+    (First(bench, ours), ready)
+}
+
+impl First {
+    /// The slot of the slice that is due once we have voted as we see fit, and whether it is the last.
+    fn next_slice(&mut self, ready: Window) -> Option<(Slot, bool)> {
+        let Bench { consensus, cx, peers, .. } = &mut self.0;
+        consensus.watch_leaders(cx, peers, ready.first(), |_, _| Default::default());
+        self.0.settle();
+        let slice = (0..2).find_map(|_| {
+            self.0.cx.effects.on_synced(u64::MAX);
+            self.poll(Some(1))
+        });
+        slice.map(|it| (it.slot, it.last))
+    }
+
+    fn hear_skips(&mut self, voter: ValidatorId, window: Window) {
+        let votes = window.slots().map(|slot| self.0.test.signer(voter).sign_vote(Vote::Skip(slot)));
+        self.0.consensus.on_votes(voter, votes.collect());
+    }
+
+    fn hear_suspicions(&mut self, window: Window) {
+        let Bench { consensus, cx, test, .. } = &mut self.0;
+        let me = cx.me;
+        for peer in (0..20).filter(|&it| it != me) {
+            let message = Message::suspicion(&cx.chain.id(), window, &test.signer(peer));
+            let Message::Suspect(slot, signature) = message else { unreachable!() };
+            consensus.on_suspicion(cx, peer, slot, *signature);
+        }
+        self.0.settle();
+    }
+}
+
+#[test]
+fn a_leader_begins_while_an_absent_one_is_being_skipped_and_closes_once_it_is() {
+    let (mut next, ready) = leader_ahead_by(1);
+    assert_eq!(next.next_slice(ready), None);
+    next.hear_suspicions(ready);
+    assert_eq!(next.next_slice(ready), Some((ready.plus(1).first(), false)));
+    ready.slots().for_each(|slot| next.0.certify(Claim::Skip(slot)));
+    assert_eq!(next.next_slice(ready), Some((ready.plus(1).first(), true)));
+}
+
+#[test]
+fn a_leader_does_not_begin_early_after_a_timeout_or_on_a_congested_line() {
+    for is_absent in [false, true] {
+        let (mut next, ready) = leader_ahead_by(1);
+        next.0.cx.is_line_congested = is_absent;
+        if is_absent {
+            next.hear_suspicions(ready);
+        }
+        assert_eq!(next.next_slice(ready), None);
+        next.0.wait(Duration::from_secs(1));
+        assert_eq!(next.next_slice(ready), None);
+        assert!(next.0.consensus.is_given_up(ready));
+    }
+}
+
+/// The fence after a restart lies five windows beyond any that has a certificate.
+#[test]
+fn after_three_absent_windows_a_leader_begins_early_only_once_a_certificate_puts_that_within_the_fence() {
+    let (mut far, ready) = leader_ahead_by(SKIP_AHEAD_WINDOWS + 1);
+    (1..=SKIP_AHEAD_WINDOWS).map(|it| ready.plus(it)).for_each(|it| far.hear_skips(far.0.cx.leader(it), it));
+    far.hear_suspicions(ready);
+    assert_eq!(far.next_slice(ready), None);
+    far.0.certify(Claim::Skip(ready.first()));
+    assert_eq!(far.next_slice(ready), Some((ready.plus(SKIP_AHEAD_WINDOWS + 1).first(), false)));
 }

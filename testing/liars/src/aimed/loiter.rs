@@ -5,7 +5,7 @@
 use std::iter::{repeat, repeat_n};
 use std::time::Duration;
 
-use tidewater_chain::{DEFAULT_BLOCK_LIMIT, Transfer, ValidatorId, Vote, Window};
+use tidewater_chain::{Transfer, ValidatorId, Vote, Window};
 use tidewater_rotor::{Basis, CodedSlice, Contents, MAX_NEEDED, Packer, Redundancy};
 use tidewater_scenario::lie::Lie;
 use tidewater_validator::{Job, Message};
@@ -71,7 +71,10 @@ fn junk(scene: &Scene, transfer: &Transfer) -> Vec<Vec<u8>> {
     padding.resize(full.len(), 0);
     // Signatures wait for slices to be rebuilt, so padding would only put off what is to come at once.
     let padding = repeat(padding).take_while(|_| scene.plot.lie != Lie::Bury);
-    repeat_n(full, DEFAULT_BLOCK_LIMIT / count).chain(padding).take(JUNK_SLICES.into()).collect()
+    repeat_n(full, scene.plot.chain().rules(tip.slot).full_block() / count)
+        .chain(padding)
+        .take(JUNK_SLICES.into())
+        .collect()
 }
 
 /// How long a window's junk takes to leave.
