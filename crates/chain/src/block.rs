@@ -13,9 +13,6 @@ use crate::{Batch, BlockTime, Domain, Hash, Height, Register, Slot, Transfer, Tr
 /// The most transfers that a block may hold, unless its chain says otherwise: 3.84 MB. See [`crate::Chain::block_limit`].
 pub const DEFAULT_BLOCK_LIMIT: usize = 24_000;
 
-/// The limit that `tidewater genesis` gives a new chain. Leaders use what lies beyond [`DEFAULT_BLOCK_LIMIT`] only while all keep up.
-pub const LAUNCH_BLOCK_LIMIT: usize = 32_000;
-
 /// The lowest limit that a chain may choose.
 pub const MIN_BLOCK_LIMIT: usize = 250;
 

@@ -368,6 +368,35 @@ fn the_reserve_is_left_unused_by_a_strained_leader_and_in_a_block_that_lacked_it
 }
 
 #[test]
+fn a_full_block_beside_a_backlog_closes_early_only_after_a_gap() {
+    let open_ms = [0, 1_000].map(|gap_ms| {
+        let mut first = First::new(0);
+        first.0.wait(Duration::from_millis(gap_ms));
+        let First(bench, ours) = &mut first;
+        ours.guard_reserve(&bench.cx, view!(bench));
+        first.next_block(Some(1)).unwrap();
+        let (First(bench, ours), begun) = (&mut first, Time::from_millis(gap_ms + 25));
+        let template = bench.test.transfer(0, 1, 1, 0, 10);
+        let backlog = (0..30_000_u128).map(|number| {
+            let mut transfer = template;
+            transfer.payment.reference = tidewater_chain::Reference(number.to_le_bytes());
+            Forwarded { forwarder: bench.cx.me, id: transfer.id(&bench.cx.chain.id()), transfer }
+        });
+        ours.intake.set_block_limit(DEFAULT_BLOCK_LIMIT);
+        ours.intake.extend(Traffic::Ordinary, backlog.collect());
+        while first.1.builder.as_ref().is_some_and(|it| it.room() > 0) {
+            first.0.wait(Duration::from_millis(1));
+            first.1.on_tick();
+            if first.poll(Some(1)).is_some_and(|it| it.last) {
+                return (first.0.cx.now - begun).as_millis();
+            }
+        }
+        (first.1.builder.as_ref().unwrap().close_at() - begun).as_millis()
+    });
+    assert!(open_ms[0] >= 400 && open_ms[1] < 350, "{open_ms:?}");
+}
+
+#[test]
 fn signatures_are_halved_from_protocol_3_on_in_a_block_that_has_had_its_parent_from_the_start() {
     let above: fn(_) -> _ = |block| Footing::Above(block, None);
     for (protocol, footing, is_halved) in
