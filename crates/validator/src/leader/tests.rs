@@ -467,6 +467,7 @@ fn leader_ahead_by(windows: u64) -> (First, Window) {
     let ours = Leader::new(&bench.cx, &bench.committee, 1, &Recovered::default());
     (1..ready.first()).for_each(|slot| bench.certify(Claim::Skip(slot)));
     bench.consensus.vote_from(ready.first());
+    bench.consensus.note_load(DEFAULT_BLOCK_LIMIT);
     bench.cx.effects.on_synced(u64::MAX);
     (First(bench, ours), ready)
 }
@@ -524,6 +525,17 @@ fn a_leader_does_not_begin_early_after_a_timeout_or_on_a_congested_line() {
         assert_eq!(next.next_slice(ready), None);
         assert!(next.0.consensus.is_given_up(ready));
     }
+}
+
+#[test]
+fn a_leader_does_not_begin_during_a_skip_once_two_windows_of_blocks_have_been_small() {
+    let begins = [7, 8].map(|small_blocks| {
+        let (mut next, ready) = leader_ahead_by(1);
+        (0..small_blocks).for_each(|_| next.0.consensus.note_load(11_999));
+        next.hear_suspicions(ready);
+        next.next_slice(ready).is_some()
+    });
+    assert_eq!(begins, [true, false]);
 }
 
 /// The fence after a restart lies five windows beyond any that has a certificate.
