@@ -117,7 +117,12 @@ pub trait Verifier: Send + Sync {
 
     /// Whether these are one run of [halves](crate::halves), each of which its sender signed.
     fn check_run(&self, run: &[Transfer]) -> bool {
-        self.chain().check_run_knowing(run, &[])
+        self.chain().check_run_knowing(run, &self.passed_signatures(run))
+    }
+
+    /// For the first of these `halves`, the whole signature if that is known to be good. It saves work, and changes no verdict.
+    fn passed_signatures(&self, _halves: &[Transfer]) -> Vec<Option<Signature>> {
+        Vec::new()
     }
 
     /// Whether `voter` signed `signed`.

@@ -4,16 +4,17 @@
 //! them all, which lies where its last two had their `S`. So a block still fixes and proves all that is in it, in the same bytes.
 
 use std::ops::Range;
+use std::sync::{Mutex, OnceLock};
 
 use sha2::{Digest, Sha256};
-use tidewater_ed25519::{Aggregated, Seed};
+use tidewater_ed25519::{Aggregated, PartialSum, Seed};
 use xxhash_rust::xxh3::xxh3_64;
 use zerocopy::IntoBytes;
 
 use crate::crypto::with_signed;
-use crate::{Chain, Domain, Hash, Signature, TRANSFER_BYTES, Transfer};
+use crate::{Chain, Domain, Hash, Signature, TRANSFER_BYTES, Transfer, Verifier};
 
-/// The most halves in a run. One thread checks it, and a shorter one costs more for each.
+/// The most halves in a run. A shorter one costs more for each.
 pub const MAX_RUN: usize = 2048;
 
 /// The bytes of a signature that a half keeps.
@@ -132,27 +133,83 @@ fn aggregate_in(run: &[Transfer]) -> Option<RunAggregate> {
 }
 
 impl Chain {
-    /// [`Verifier::check_run`](crate::Verifier::check_run), for one who knows some of the signatures. `passed` has, for the first
+    /// [`Verifier::check_run`], for one who knows some of the signatures. `passed` has, for the first
     /// halves, a whole signature that has passed its check with that payment, if there is one. It changes no verdict.
     pub fn check_run_knowing(&self, run: &[Transfer], passed: &[Option<Signature>]) -> bool {
-        let Some(aggregate) = aggregate_in(run) else { return false };
+        let equation = Equation::of(&self.id(), run);
+        equation.is_some_and(|it| it.with_terms(&self.id(), run, passed, tidewater_ed25519::verify_aggregate))
+    }
+}
+
+/// What all the terms of a run's check have in common.
+#[derive(Debug, Clone, Copy)]
+struct Equation {
+    seed: Seed,
+    aggregate: RunAggregate,
+}
+
+impl Equation {
+    /// `None` if the run is malformed.
+    fn of(chain_id: &Hash, run: &[Transfer]) -> Option<Self> {
+        aggregate_in(run).map(|aggregate| Self { seed: seed(chain_id, run), aggregate })
+    }
+
+    fn with_terms<T>(
+        &self,
+        chain_id: &Hash,
+        halves: &[Transfer],
+        passed: &[Option<Signature>],
+        then: impl FnOnce(&Aggregated) -> T,
+    ) -> T {
         let whole = |(half, signature): (&Transfer, &Option<Signature>)| {
             signature.filter(|it| it.0[..R_BYTES] == half.signature.0[..R_BYTES])
         };
-        let whole = Vec::from_iter(run.iter().zip(passed).map(whole));
+        let whole = Vec::from_iter(halves.iter().zip(passed).map(whole));
         let passed = Vec::from_iter(whole.iter().map(Option::is_some));
-        with_signed(&self.id(), run, |batch| {
+        with_signed(chain_id, halves, |batch| {
             let mut batch = batch.to_vec();
             for (signed, signature) in batch.iter_mut().zip(&whole) {
                 signed.signature = signature.as_ref().map_or(signed.signature, |it| &it.0);
             }
-            let (seed, aggregate) = (&seed(&self.id(), run), &aggregate);
-            tidewater_ed25519::verify_aggregate(&Aggregated {
-                seed,
-                batch: &batch,
-                passed: &passed,
-                aggregate,
-            })
+            then(&Aggregated { seed: &self.seed, batch: &batch, passed: &passed, aggregate: &self.aggregate })
         })
+    }
+}
+
+/// The check of one run, which threads share. Only the sum of all its parts says anything.
+#[derive(Debug, Default)]
+pub struct SharedCheck {
+    equation: OnceLock<Option<Equation>>,
+    progress: Mutex<Progress>,
+}
+
+#[derive(Debug, Default)]
+struct Progress {
+    /// How many halves have been taken.
+    done: usize,
+    sum: PartialSum,
+    has_failed: bool,
+}
+
+impl SharedCheck {
+    /// Takes that `part` of `run`. The call that completes the run has what [`Verifier::check_run`] says of it.
+    /// Each half must be in one part, and no part empty.
+    pub fn take(&self, verifier: &dyn Verifier, run: &[Transfer], part: Range<usize>) -> Option<bool> {
+        let (chain_id, halves) = (verifier.chain().id(), &run[part.clone()]);
+        // To wait for a thread that has begun on it could be to wait for one that has no core.
+        let equation = self.equation.get().copied().unwrap_or_else(|| Equation::of(&chain_id, run));
+        self.equation.get_or_init(|| equation);
+        let sum = equation.and_then(|it| {
+            let add_up = |terms: &Aggregated| tidewater_ed25519::partial_sum(terms, part.start);
+            it.with_terms(&chain_id, halves, &verifier.passed_signatures(halves), add_up)
+        });
+        let mut progress = self.progress.lock().expect("nothing panics under it");
+        progress.done += halves.len();
+        progress.sum = progress.sum.plus(sum.unwrap_or_default());
+        progress.has_failed |= sum.is_none();
+        let Progress { done, sum, has_failed } = *progress;
+        drop(progress);
+        assert!(done <= run.len(), "a part was taken twice");
+        (done == run.len()).then(|| (!has_failed && sum.accepts()) || verifier.check_run(run))
     }
 }

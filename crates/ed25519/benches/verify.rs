@@ -7,7 +7,7 @@ use divan::{Bencher, black_box};
 use rand::rngs::StdRng;
 use rand::seq::index::sample;
 use rand::{RngExt, SeedableRng};
-use tidewater_ed25519::{Backend, Signed, SigningKey, verify};
+use tidewater_ed25519::{Aggregated, Backend, PartialSum, Signed, SigningKey, aggregate, verify};
 
 const MESSAGE_BYTES: usize = 144;
 const STREAM_LEN: usize = 2048;
@@ -56,6 +56,19 @@ fn cases() -> impl Iterator<Item = (Backend, usize)> {
 #[divan::bench(consts = BATCH_LENS, args = cases(), sample_count = 20)]
 fn batches<const BATCH_LEN: usize>(bencher: Bencher, (backend, forged_percent): (Backend, usize)) {
     bench_stream(bencher, BATCH_LEN, forged_percent, |batch| backend.verify_each(batch));
+}
+
+/// An aggregate of the whole stream, in parts that one thread takes in turn.
+#[divan::bench(consts = [64, 256, 512, 1024, 2048], args = Backend::available(), sample_count = 20)]
+fn partial_sums<const PART_LEN: usize>(bencher: Bencher, backend: Backend) {
+    bench_stream(bencher, STREAM_LEN, 0, |all| {
+        let (seed, parts) = (&[7; 32], all.chunks(PART_LEN).zip((0..).step_by(PART_LEN)));
+        let aggregate = &aggregate(seed, all.iter().map(|it| it.signature));
+        let sums = parts.map(|(batch, first)| {
+            backend.partial_sum(&Aggregated { seed, batch, passed: &[], aggregate }, first).unwrap()
+        });
+        vec![sums.fold(PartialSum::default(), PartialSum::plus).accepts(); all.len()]
+    });
 }
 
 #[divan::bench]

@@ -1,6 +1,7 @@
 //! What our own arithmetic offers, in terms that exist on every kind of processor.
 
 use curve25519_dalek::Scalar;
+use curve25519_dalek::edwards::CompressedEdwardsY;
 
 use crate::signed::Signed;
 
@@ -24,6 +25,8 @@ pub(crate) trait Arithmetic {
     fn sum_accepts(&self, batch: &[Signed]) -> bool;
     /// The verdict of one sum on an aggregate.
     fn aggregate_accepts(&self, rest: &Remainder) -> bool;
+    /// That sum itself, unless a signature is malformed.
+    fn aggregate_sum(&self, rest: &Remainder) -> Option<CompressedEdwardsY>;
     /// The verdicts of a search for forgeries that never gives up.
     fn groups_accept(&self, batch: &[Signed]) -> Vec<bool>;
 }

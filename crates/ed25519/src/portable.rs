@@ -39,13 +39,12 @@ pub(crate) fn verify_all(batch: &[Signed]) -> bool {
     terms.is_some_and(|terms| terms.is_empty() || weighted_sum(&terms).is_small_order())
 }
 
-pub(crate) fn verify_aggregate(rest: &Remainder) -> bool {
+/// The sum that vanishes if the aggregate holds, unless a signature is malformed.
+pub(crate) fn aggregate_sum(rest: &Remainder) -> Option<EdwardsPoint> {
     let weighted = rest.batch.iter().zip(&rest.weights).enumerate();
     let terms: Option<Vec<_>> =
         weighted.map(|(index, (signed, &weight))| Term::with(index, signed, weight, Scalar::ZERO)).collect();
-    terms.is_some_and(|terms| {
-        (weighted_sum(&terms) - EdwardsPoint::mul_base(&rest.aggregate)).is_small_order()
-    })
+    Some(weighted_sum(&terms?) - EdwardsPoint::mul_base(&rest.aggregate))
 }
 
 /// Doubles while all is well; otherwise about half the distance between the forgeries seen so far.

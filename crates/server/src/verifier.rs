@@ -53,16 +53,6 @@ impl RememberingVerifier {
         held.map(|(place, held)| held.is_some_and(|(held, _)| held == leaf(place))).collect()
     }
 
-    /// For each half the whole signature, if that has passed.
-    fn recall_whole(&self, run: &[Transfer]) -> Vec<Option<Signature>> {
-        let whole = |(held, mut transfer): (Option<Passed>, Transfer)| {
-            let (leaf, s) = held?;
-            transfer.signature.0.as_chunks_mut().0[1] = s;
-            (transfer.leaf() == leaf).then_some(transfer.signature)
-        };
-        self.look_up(run).into_iter().zip(run.iter().copied()).map(whole).collect()
-    }
-
     fn look_up(&self, transfers: &[Transfer]) -> Vec<Option<Passed>> {
         let passed = self.passed.lock();
         let held = |transfer| passed.iter().find_map(|leaves| leaves.get(&tag(transfer)).copied());
@@ -101,8 +91,13 @@ impl Verifier for RememberingVerifier {
         self.chain.check_all_transfers(&unknown(transfers, &known))
     }
 
-    fn check_run(&self, run: &[Transfer]) -> bool {
-        self.chain.check_run_knowing(run, &self.recall_whole(run))
+    fn passed_signatures(&self, halves: &[Transfer]) -> Vec<Option<Signature>> {
+        let whole = |(held, mut transfer): (Option<Passed>, Transfer)| {
+            let (leaf, s) = held?;
+            transfer.signature.0.as_chunks_mut().0[1] = s;
+            (transfer.leaf() == leaf).then_some(transfer.signature)
+        };
+        self.look_up(halves).into_iter().zip(halves.iter().copied()).map(whole).collect()
     }
 
     fn chain(&self) -> &Chain {
@@ -171,7 +166,7 @@ mod tests {
         let [seen, fresh] = [1, 2].map(|reference| test.transfer(0, 1, 5, reference, 9));
         assert_eq!(verifier.check_transfers(&[seen]), [true]);
         let run = test.halved(&[seen, fresh]);
-        assert_eq!(verifier.recall_whole(&run), [Some(seen.signature), None]);
+        assert_eq!(verifier.passed_signatures(&run), [Some(seen.signature), None]);
         assert!(verifier.check_run(&run));
         let forged = Transfer { payment: test.transfer(0, 1, 6, 1, 9).payment, ..seen };
         assert!(!verifier.check_run(&test.halved(&[forged, fresh])));

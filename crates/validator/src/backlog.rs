@@ -3,6 +3,8 @@
 use std::collections::{BTreeSet, VecDeque};
 use std::time::Duration;
 
+use tidewater_chain::DEFAULT_BLOCK_LIMIT;
+
 use crate::policy::Timing;
 use crate::{Source, Time};
 
@@ -65,6 +67,12 @@ impl Backlog {
         let [fewest, most] = CHECKED_AT_ONCE;
         let part = if signatures < most / 4 { signatures.div_ceil(4) } else { most };
         self.capacity.map_or(part, |capacity| part.min(capacity as usize / 16)).max(fewest)
+    }
+
+    /// The same for a run of halves. Each part of one has a fixed cost, so it is cut only for workers that are known to be slow.
+    pub(crate) fn of_a_run_at_once(&self) -> usize {
+        let slow = self.capacity.filter(|&it| it < DEFAULT_BLOCK_LIMIT as f64);
+        slow.map_or(usize::MAX, |capacity| (capacity as usize / 16).max(CHECKED_AT_ONCE[0]))
     }
 
     /// `work` is in checks of one transfer.

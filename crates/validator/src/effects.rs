@@ -95,7 +95,8 @@ impl Effects {
     /// Has the signatures of `all` checked, and says how many outcomes that will have.
     pub(crate) fn check_signatures(&mut self, source: Source, all: Unchecked, may_be_halves: bool) -> usize {
         let at_once = self.backlog.checked_at_once(all.transfers().len());
-        Signatures::of(source, all, may_be_halves, at_once)
+        Signatures::of(source, all, may_be_halves, at_once, self.backlog.of_a_run_at_once())
+            .into_iter()
             .map(|part| self.run(Job::Signatures(part)))
             .count()
     }

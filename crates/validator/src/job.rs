@@ -62,32 +62,70 @@ pub struct Signatures {
     pub source: Source,
     all: Unchecked,
     range: Range<usize>,
-    /// They are a run of halves. Otherwise each must have a whole signature.
-    is_run: bool,
+    form: Form,
+}
+
+#[derive(Debug, Clone)]
+enum Form {
+    /// Each must have a whole signature.
+    Whole,
+    /// A run of halves.
+    Run,
+    /// Some of the run that has this range. All parts pass but the one that ends last, which has the run's verdict.
+    Part(Range<usize>, Arc<halves::SharedCheck>),
 }
 
 impl Signatures {
-    /// `all` in parts that threads can share: up to `at_once` whole signatures, or a run if there `may_be_halves`.
+    /// `all` in parts that threads can share: up to `at_once` whole signatures, or so many `of_a_run` if there `may_be_halves`.
     pub(crate) fn of(
         source: Source,
         all: Unchecked,
         may_be_halves: bool,
         at_once: usize,
-    ) -> impl Iterator<Item = Self> {
-        let mut range = 0..0;
-        std::iter::from_fn(move || {
-            let rest = Some(&all.transfers()[range.end..]).filter(|rest| !rest.is_empty())?;
+        of_a_run: usize,
+    ) -> Vec<Self> {
+        let (mut parts, mut start) = (Vec::new(), 0);
+        let mut add = |range, form| parts.push(Self { source, all: all.clone(), range, form });
+        while let rest @ [_, ..] = &all.transfers()[start..] {
             let run = halves::first_run(rest).filter(|_| may_be_halves);
             let whole =
                 || rest.iter().take(at_once).take_while(|it| !(may_be_halves && it.is_half())).count();
-            range = range.end..range.end + run.unwrap_or_else(whole);
-            Some(Self { source, all: all.clone(), range: range.clone(), is_run: run.is_some() })
-        })
+            let range = start..start + run.unwrap_or_else(whole);
+            start = range.end;
+            match run {
+                None => add(range, Form::Whole),
+                Some(length) if length <= of_a_run => add(range, Form::Run),
+                Some(length) => {
+                    let (count, form) =
+                        (length.div_ceil(of_a_run), Form::Part(range.clone(), Arc::default()));
+                    let start_of = |part| range.start + part * length / count;
+                    (0..count).for_each(|part| add(start_of(part)..start_of(part + 1), form.clone()));
+                }
+            }
+        }
+        parts
     }
 
     /// The transfers.
     pub fn transfers(&self) -> &[Transfer] {
         &self.all.transfers()[self.range.clone()]
+    }
+
+    /// The run that these are only a part of, if they are.
+    pub fn whole_run(&self) -> Option<Self> {
+        let Form::Part(run, _) = &self.form else { return None };
+        Some(Self { source: self.source, all: self.all.clone(), range: run.clone(), form: Form::Run })
+    }
+
+    fn check(&self, verifier: &dyn Verifier) -> bool {
+        match &self.form {
+            Form::Whole => verifier.check_all_transfers(self.transfers()),
+            Form::Run => verifier.check_run(self.transfers()),
+            Form::Part(run, shared) => {
+                let part = self.range.start - run.start..self.range.end - run.start;
+                shared.take(verifier, &self.all.transfers()[run.clone()], part) != Some(false)
+            }
+        }
     }
 }
 
@@ -149,7 +187,7 @@ pub enum Outcome {
     },
     /// The transfers of the slice with this slot and index.
     Hashed(Slot, u8, Arc<Batch>),
-    /// Whether all those signatures are good.
+    /// Whether that found no fault. The signatures are good once every job of the source has found none.
     Signatures(Source, bool),
     /// The forwarded transfers, sorted out.
     Forwarded {
@@ -240,12 +278,7 @@ impl Job {
             Self::Hash(slot, index, transfers) => {
                 Outcome::Hashed(slot, index, Arc::new(Batch::new(&chain_id, transfers)))
             }
-            Self::Signatures(it) if it.is_run => {
-                Outcome::Signatures(it.source, verifier.check_run(it.transfers()))
-            }
-            Self::Signatures(it) => {
-                Outcome::Signatures(it.source, verifier.check_all_transfers(it.transfers()))
-            }
+            Self::Signatures(it) => Outcome::Signatures(it.source, it.check(verifier)),
             Self::Forwarded(forwarded, traffic) => {
                 let transfers: Vec<_> = forwarded.iter().map(|&(_, transfer)| transfer).collect();
                 let (mut genuine, mut forgers) = (Vec::with_capacity(transfers.len()), Vec::new());
@@ -342,7 +375,10 @@ mod tests {
 
     fn signatures(source: Source, transfers: Vec<Transfer>) -> Vec<Job> {
         let batch = Arc::new(Batch::new(&tidewater_chain::Hash::ZERO, transfers));
-        Signatures::of(source, Unchecked::Slice(batch), true, CHECKED_AT_ONCE).map(Job::Signatures).collect()
+        Signatures::of(source, Unchecked::Slice(batch), true, CHECKED_AT_ONCE, CHECKED_AT_ONCE)
+            .into_iter()
+            .map(Job::Signatures)
+            .collect()
     }
 
     #[test]
@@ -360,6 +396,24 @@ mod tests {
             let outcome =
                 Job::Forwarded(vec![(1, genuine), (2, second)], crate::Traffic::Ordinary).run(&*test.chain);
             assert!(matches!(outcome, Outcome::Forwarded { forgers, .. } if forgers == expected));
+        }
+    }
+
+    #[test]
+    fn a_long_run_is_checked_in_parts_and_one_forgery_fails_it_in_whatever_order_they_end() {
+        let test = TestChain::new(&[1; 4]);
+        let genuine = test.transfer(0, 1, 1, 0, 9);
+        let forged = Transfer { payment: test.transfer(0, 1, 2, 0, 9).payment, ..genuine };
+        for (place, first) in
+            [None, Some(0), Some(CHECKED_AT_ONCE)].into_iter().flat_map(|it| [(it, 0), (it, 1)])
+        {
+            let mut transfers = vec![genuine; CHECKED_AT_ONCE + 1];
+            place.inspect(|&place| transfers[place] = forged);
+            let mut jobs = signatures(Source::Slices(1), [vec![genuine], test.halved(&transfers)].concat());
+            assert_eq!(Vec::from_iter(jobs.iter().filter_map(Job::work)), [1, 512, 513]);
+            jobs.swap(1, 1 + first);
+            let is_good = |job: Job| matches!(job.run(&*test.chain), Outcome::Signatures(_, true));
+            assert_eq!(jobs.into_iter().all(is_good), place.is_none());
         }
     }
 

@@ -114,10 +114,7 @@ impl Verifier for StandInVerifier {
     }
 
     /// A stand-in's `R` shows by itself whether it is good, and its `S` is zero. So the real sum has only the liars' terms.
-    fn check_run(&self, run: &[Transfer]) -> bool {
-        self.0.check_run_knowing(
-            run,
-            &Vec::from_iter(run.iter().map(|it| Some(sign_payment(it.payment).signature))),
-        )
+    fn passed_signatures(&self, halves: &[Transfer]) -> Vec<Option<Signature>> {
+        halves.iter().map(|it| Some(sign_payment(it.payment).signature)).collect()
     }
 }

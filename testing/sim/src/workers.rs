@@ -73,6 +73,9 @@ impl Workers {
 
     /// All hosts share the transfers of a live slice, so one check serves them all.
     fn check(&mut self, signatures: &Signatures, verifier: &dyn Verifier) -> Outcome {
+        // A part's verdict depends on which others its host has done.
+        let run = signatures.whole_run();
+        let signatures = run.as_ref().unwrap_or(signatures);
         let (transfers, place) = (signatures.transfers(), signatures.transfers().as_ptr().addr());
         if self.passed.get(&place).is_some_and(|it| std::ptr::eq(it.transfers(), transfers)) {
             return Outcome::Signatures(signatures.source, true);

@@ -81,6 +81,10 @@ fn only_a_run_of_signed_transfers_passes_whatever_is_known_of_them() {
             is_valid,
             "{name}"
         );
+        let shared = halves::SharedCheck::default();
+        let verdicts =
+            (0..run.len()).rev().filter_map(|place| shared.take(&*TEST.chain, &run, place..place + 1));
+        assert_eq!(Vec::from_iter(verdicts), Vec::from_iter(run.first().map(|_| is_valid)), "{name}");
         assert!(!chain().check_transfers(&run).contains(&true), "{name}");
     }
 }

@@ -33,6 +33,23 @@ type Product<'a> = (&'a Decoded, u128);
 
 /// Whether eight times the sum is the identity.
 pub(super) fn sum_vanishes<V: Instructions>(terms: &Terms) -> bool {
+    let sum = [sum::<V>(terms)];
+    V::run(
+        #[inline(always)]
+        || Point::<V>::gather(&sum, &[0; MAX_LANES]).has_small_order()[0],
+    )
+}
+
+/// The sum's 32 bytes.
+pub(super) fn encoded_sum<V: Instructions>(terms: &Terms) -> Option<[u8; 32]> {
+    let sum = [sum::<V>(terms)];
+    V::run(
+        #[inline(always)]
+        || Point::<V>::gather(&sum, &[0; MAX_LANES]).encode_first(),
+    )
+}
+
+fn sum<V: Instructions>(terms: &Terms) -> Stored {
     let cuts = [2, 1].map(|points_each| Cut::for_points(points_each * terms.list.len() + 1));
     // One sum for each digit position, from the lowest.
     let (mut sums, mut widths, mut buckets) = (Vec::new(), Vec::new(), Vec::new());
@@ -54,9 +71,10 @@ pub(super) fn sum_vanishes<V: Instructions>(terms: &Terms) -> bool {
             for (place, &width) in widths.iter().enumerate().rev() {
                 total = total.double(width).add(Point::gather(&sums, &[place as u64; MAX_LANES]));
             }
-            total.has_small_order()[0]
+            total.push_to(&mut sums);
         },
-    )
+    );
+    sums[widths.len()]
 }
 
 /// The low and the high halves of the factors. A weight, which is the factor of `R`, has no high half.
