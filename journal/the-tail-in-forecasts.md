@@ -8,8 +8,8 @@ This page tries the remedies in forecasts. **None is in the product, none has ru
 |---|---|---|
 | `slow-disks-set-no-limit` | Removes the rule that a slow disk lowers a capacity | **It has shipped,** and ends [bug 1078](bugs/bug-1078-slow-disks-choke-the-chain.md) |
 | [`guarded-limit`](patches/guarded-limit.patch) | A quarter of a limit of 32,000 is used only while the chain keeps up | Halves the tail where machines have room. It has no tests yet |
-| [`whole-signatures-for-slow-voters`](patches/whole-signatures-for-slow-voters.patch) | Leaders do not halve signatures while voters ask for small blocks | Ends K72, but one seed of an old test then fails |
-| [`lossy-lines-are-late`](patches/lossy-lines-are-late.patch) | Removes the rule that no block is late on a congested line | Halves the p99 beside a lossy minority, and harms a shared line |
+| [`whole-signatures-for-slow-voters`](patches/whole-signatures-for-slow-voters.patch) | Leaders do not halve signatures while voters ask for small blocks | Ends K72, but one seed of an old test then fails. [Sharing the check](a-slow-minority.md) has shipped instead |
+| [`lossy-lines-are-late`](patches/lossy-lines-are-late.patch) | Removes the rule that no block is late on a congested line | Halves the p99 beside a lossy minority, and harms a shared line. The patch now has [a narrower form](a-slow-minority.md) |
 | [`fuller-first-blocks`](patches/fuller-first-blocks.patch) | A first block keeps its grace while transfers wait | A seventh at best |
 | [`tail-switches`](patches/tail-switches.patch) | Every sketch, each behind a variable `X_…`, and the scenarios `trial-*`, which only this page uses | For measuring. It must never ship |
 

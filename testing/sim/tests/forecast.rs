@@ -75,6 +75,15 @@ fn no_honest_leader_is_skipped_when_a_fifth_is_down_and_the_liars_begin_to_sign_
     assert!(forecast.passed() && forecast.honest_leaders_skipped_in_a_row == 0, "{forecast}");
 }
 
+/// A known issue.
+#[test]
+#[should_panic(expected = "missed 1,400 ms")]
+fn a_minority_with_lossy_lines_does_not_set_the_size_of_blocks() {
+    let forecasts = as_written(1..=4, read("forecast-lossy-minority.toml", None));
+    let p99s = Vec::from_iter(forecasts.map(|it| it.p99_ms));
+    assert!(p99s.iter().all(|&it| it <= 1400), "a p99 missed 1,400 ms: {p99s:?}");
+}
+
 #[test]
 fn a_slow_third_trails_and_does_not_set_the_size_of_blocks() {
     let forecast = play(scenario("forecast-slow-third.toml"), 1000, 2).unwrap();
@@ -391,14 +400,8 @@ fn transfers_that_are_about_to_expire_do_not_swamp_the_slower_half() {
     let fault = Fault::Slow { validators: Who::Percent(50.0), us_per_transfer: 3_000 };
     let faults = vec![Timed { at_s: 3.0, outside: false, fault }];
     let scenario = Scenario { faults, rate: 1500.0, drain_seconds: 1.0, ..long_stall(0.0) };
-    let skipped = leaders_skipped(as_written(1..=4, scenario).inspect(|it| {
-        let resigned = it.figures["windows_resigned"].as_u64().unwrap().min(2) as usize;
-        assert!(it.honest_leaders_skipped_in_a_row <= 3 + resigned, "{it}");
-    }));
-    // In the last seed two more leaders resign, though they are not starved.
-    let is_as_known = skipped.iter().zip([3, 3, 3, 5]).all(|(&it, most)| it <= most);
-    assert!(is_as_known, "far worse than is known: {skipped:?} leaders in a row");
-    assert_missed_only_under(&[3], &skipped, |&it| it < 2);
+    let skipped = leaders_skipped(as_written(1..=4, scenario));
+    assert!(skipped.iter().all(|&it| it < 2), "{skipped:?} leaders in a row");
 }
 
 /// Without `cores` an inbox has no bound, and a flood's queue grows without end. So this holds only with these leaders.
@@ -738,7 +741,8 @@ fn liars_who_forge_gaps_in_a_small_committee_make_no_block_smaller() {
 #[test]
 #[should_panic(expected = "an outcome took")]
 fn slow_processors_that_the_chain_needs_delay_no_outcome_beyond_two_seconds() {
-    let forecasts = as_written(1..=2, read("forecast-needed-slow.toml", None));
+    let forecasts = as_written(1..=4, read("forecast-needed-slow.toml", None));
     let slowest = forecasts.map(|it| it.slot_decided_max_ms).max().unwrap();
+    assert!(slowest <= 4_000, "far worse than is known: {slowest} ms");
     assert!(slowest <= 2_000, "an outcome took {slowest} ms");
 }
