@@ -39,9 +39,9 @@ The guard closes for one slot when a block is uncertified 500 ms after its close
 | that, the early begin and far pre-votes | | 2,903; 7,694 | 2,882; 11,423 | 22 | 1,276; 2,329 | 1,707 |
 | that, and beginning during any skip | 3,106; 4,478 | | 4,273; 15,658 | 47 | | 1,531 |
 | that, with first blocks paced at 1.05 and not 1.25 | 2,699; 3,028 | | 3,252; 11,634 | 31 | | |
-| **as it ships, at 24,000** | **3,372; 4,310** | **2,817; 6,295** | not run | | | **1,528** |
+| **as it ships, at 24,000** | **3,372; 4,310** | **2,817; 6,295** | **4,308; 15,311** | 38 | | **1,528** |
 
-The second row's sketch closed blocks early whether or not there had been a gap. The last row is on a later build, which also [serves a backlog in order](a-backlog-in-order.md) and [spares the peers of those who return](a-fifth-returns.md), so not all of its gain is from this page.
+The second row's sketch closed blocks early whether or not there had been a gap. The last row is on a later build, which also [serves a backlog in order](a-backlog-in-order.md) and [spares the peers of those who return](a-fifth-returns.md), so not all of its change is from this page. **Its `tight` is worse than the placebo, and we had no time to find which change did that.** To take out the reserve in time alone, set `tuning.block_transfers = 23_999`.
 
 ## What failed
 
