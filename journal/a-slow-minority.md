@@ -47,6 +47,8 @@ So a run is cut only for workers whose measured capacity is under the default li
 
 ## Slow processors that are needed
 
+**The two rules of this section have not shipped,** and are in [a patch](patches/follow-the-needed.patch). Liars steer the first, as told below. And on real machines a build with both throttled 12 to 15 blocks, against 1. So the fault is still open.
+
 In [`forecast-needed-slow`](../scenarios/forecast-needed-slow.toml), 28% can check two thirds of the load, and 19% dies.
 
 | the longest wait for an outcome | seeds | |
@@ -60,9 +62,9 @@ In [`forecast-needed-slow`](../scenarios/forecast-needed-slow.toml), 28% can che
 
 The last two are alike, and the last leaves a burst on fast workers alone. The chain carries about 2,700 a second, which is all that the slow can check.
 
-On 14 real processes, with seed 1 on crowded cores, 0.4.0 carried 722 a second and an outcome took 17,240. Now it carries 3,585, every transfer is answered, and an outcome takes 1,149.
+On 14 real processes, with seed 1 on crowded cores, 0.4.0 carried 722 a second and an outcome took 17,240. With the patch it carries 3,585, every transfer is answered, and an outcome takes 1,149.
 
-A fifth is followed only if the others who are heard cannot make a certificate. Liars then choose among honest reports, but they could as well make that validator needed by not voting.
+A fifth is followed only if the others who are heard cannot make a certificate. We reckoned that liars gain nothing by it, since they could as well not vote. That was wrong. A model that tested the change, and wrote none of it, had a fifth dead, 19% report no capacity and 2% slow. That 2% then set the limit, and the p99 was 14 s against 2 to 3.5.
 
 ### What still stands in the way
 
@@ -72,7 +74,7 @@ It is far worse if the 19% is heard and withholds its votes. Each of the slow is
 
 | 28% is slow, and 19% withholds, six seeds | the longest wait |
 |---|---|
-| as shipped, but asking for less from 100 ms on | 12,096; 13,701 |
+| the patch, but asking for less from 100 ms on | 12,096; 13,701 |
 | [blocks grow past the capacity of the late by half at a time](patches/grow-past-the-late-by-halves.patch) | 7,561; 9,901 |
 | by a quarter; by doubling | 8,425; 10,561, and 8,039; 11,672 |
 | by half, and the late count for 1.6 s after a block is 500 ms overdue | 6,400; 12,219 |

@@ -6,7 +6,7 @@
 
 **The cause.** Whole signatures are cut into small jobs for slow workers. A run of halves has one equation, so one thread took all of it, for longer than the timeouts allow, while the others stood idle.
 
-**The fix.** Each part of a run gives its share of the equation's sum, as a point, and the part that ends last adds them up. If that does not vanish, the run is checked whole as before, so the library still judges every refusal, and what is valid has not changed. [Slow workers also ask for room to catch up](../a-slow-minority.md), which has the other options.
+**The fix.** Each part of a run gives its share of the equation's sum, as a point, and the part that ends last adds them up. If that does not vanish, the run is checked whole as before, so the library still judges every refusal, and what is valid has not changed. [Another page](../a-slow-minority.md) has the other options. The figures after the fix were taken together with two rules from there, which have not shipped.
 
 | forecasts | seeds | the longest wait for an outcome, in ms: geometric mean; worst |
 |---|---|---|

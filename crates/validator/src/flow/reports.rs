@@ -64,8 +64,7 @@ impl Reports {
     /// The least `measure` that the followed share of the stake reports or undercuts, if so much has reported.
     ///
     /// Blocks need not fit those who are late, unless too few would be left for a certificate. Where most are short of
-    /// something, each block is late at others, so soon all of them count as late. Those whom a certificate needs are followed
-    /// as soon as one of them must be honest.
+    /// something, each block is late at others, so soon all of them count as late.
     fn percentile<T: Ord + Copy>(
         &self,
         cx: &Context,
@@ -81,10 +80,9 @@ impl Reports {
         let is_enough = |&(_, id): &(T, ValidatorId)| {
             all += committee.stake(id);
             on_time += if is_late(id) { 0 } else { committee.stake(id) };
-            match committee.reaches(presence.heard_stake().saturating_sub(all), quorum::CERTIFICATE) {
-                true => committee.reaches(on_time, FOLLOWED_PERCENT),
-                false => committee.exceeds(all, quorum::SOME_HONEST),
-            }
+            let others_certify =
+                committee.reaches(presence.heard_stake().saturating_sub(all), quorum::CERTIFICATE);
+            committee.reaches(if others_certify { on_time } else { all }, FOLLOWED_PERCENT)
         };
         reports.into_iter().find(is_enough).map(|(value, _)| value)
     }
