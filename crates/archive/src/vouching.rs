@@ -1,4 +1,4 @@
-//! Ties blocks to the present on its committee's word, where no headers lead to them: below a lost volume, and in a stall at a boundary.
+//! Ties the blocks below a lost volume to the present. No headers lead across it, so that takes the present committee's word.
 //!
 //! One peer's path to a root of history is enough, and those of the blocks on both sides of a gap prove all others outside it. But no root may
 //! cover them. A fifth of the stake that has tied a block includes an honest member. Where all have leapt since the loss, nobody has. Then it
@@ -105,16 +105,6 @@ impl Voucher {
         cx.disk.keep_history_path(height, path);
     }
 
-    /// See [`crate::Archivist::vouched_tip`].
-    pub(crate) fn tip(&mut self, cx: &mut Context, shelf: &mut Shelf) -> Option<Hash> {
-        let tip = cx.disk.tip();
-        self.hearing.take_if(|it| it.height != tip || cx.now >= it.used_at + LINGER);
-        match self.hearing.get_or_insert_with(|| Hearing::new(cx.now, tip)).verdict(cx, shelf) {
-            task::Poll::Ready(hash) => hash,
-            task::Poll::Pending => None,
-        }
-    }
-
     /// See [`crate::Archivist::vouched_below`].
     pub(crate) fn search(
         &mut self,
@@ -122,7 +112,7 @@ impl Voucher {
         library: &mut Library,
         gap: Height,
     ) -> task::Poll<Option<(Height, Hash)>> {
-        self.hearing.take_if(|it| it.height >= cx.disk.tip() || cx.now >= it.used_at + LINGER);
+        self.hearing.take_if(|it| cx.now >= it.used_at + LINGER);
         if cx.outlook.is_swamped || cx.disk.may_be_misled() {
             return task::Poll::Pending;
         }

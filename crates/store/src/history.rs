@@ -17,8 +17,7 @@ use std::time::{Duration, Instant};
 use borsh::{BorshDeserialize, BorshSerialize};
 use parking_lot::{Mutex, RwLock};
 use tidewater_chain::{
-    BlockId, Chain, EpochNumber, Hash, Header, Height, HistoryPath, HistoryPeaks, Subtree, epoch_of,
-    history_leaf, merkle,
+    BlockId, Chain, Hash, Header, Height, HistoryPath, HistoryPeaks, Subtree, epoch_of, history_leaf, merkle,
 };
 
 pub use self::vouched::Vouched;
@@ -61,8 +60,6 @@ pub(crate) struct HistoryFile {
     /// The block whose leaf a path has last lacked. The nodes above a damaged one still say that they are whole.
     missed: Mutex<Option<Height>>,
     vouched: VouchedFile,
-    /// The log's last block, if the committee of that epoch has vouched for it.
-    vouched_tip: Mutex<Option<(EpochNumber, Hash)>>,
     /// Shared while a node is worked out, so that none outlasts the leaves that it came from.
     forgetting: RwLock<()>,
     /// Not the folder's, for nothing is lost with a page of this file.
@@ -90,18 +87,9 @@ fn is_of_retired(chain: &Chain, header: &Header) -> bool {
 impl HistoryFile {
     pub(crate) fn open(folder: &Folder) -> error::Result<Self> {
         let (file, label) = (open_or_create(&folder.dir.join("history"))?, folder.label);
-        let (missed, vouched_tip, forgetting, reads) = Default::default();
+        let (missed, forgetting, reads) = Default::default();
         let vouched = VouchedFile::open(folder);
-        Ok(Self {
-            file,
-            vouched,
-            salt: label.salt,
-            chain_id: label.chain_id,
-            missed,
-            vouched_tip,
-            forgetting,
-            reads,
-        })
+        Ok(Self { file, vouched, salt: label.salt, chain_id: label.chain_id, missed, forgetting, reads })
     }
 
     fn read(&self, subtree: Subtree) -> Option<Node> {
@@ -259,13 +247,10 @@ impl Archive {
         gap
     }
 
-    /// Whether the log ends in the epoch of a committee that has retired, whose keys may then have filled it. That is
-    /// ruled out once the present one has [vouched for that end](Self::on_vouched_tip).
+    /// Whether the log ends in the epoch of a committee that has retired, whose keys may then have filled it.
     pub fn ends_before_a_retirement(&self, chain: &Chain) -> bool {
-        let (tip, history) = (self.reader.tip(), &self.reader.history);
-        tip.height > 0
-            && is_of_retired(chain, &tip)
-            && *history.vouched_tip.lock() != Some((chain.begun().number, tip.id(&history.chain_id).hash))
+        let tip = self.reader.tip();
+        tip.height > 0 && is_of_retired(chain, &tip)
     }
 
     /// Whether a `header` that was found on this disk is the chain's. It may have been written while retired keys misled this node,

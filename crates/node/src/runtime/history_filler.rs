@@ -30,21 +30,6 @@ impl HistoryFiller {
         (archivist, disk): (&mut Archivist, &mut Holdings),
         out: &mut Vec<Output>,
     ) -> bool {
-        // In a stall at a boundary, no later block comes to tie the log.
-        let begun = disk.node.chain.begun();
-        let is_asking = disk.tip() + 1 == begun.first_height && disk.may_be_misled();
-        if is_asking && let Some(hash) = archivist.vouched_tip(now, disk, out) {
-            disk.node.archive.on_vouched_tip(begun.number, hash);
-        }
-        self.fill(now, (archivist, disk), out) || is_asking
-    }
-
-    fn fill(
-        &mut self,
-        now: Time,
-        (archivist, disk): (&mut Archivist, &mut Holdings),
-        out: &mut Vec<Output>,
-    ) -> bool {
         let (archive, base) = (&disk.node.archive, disk.base());
         let (mut headers, mut is_waiting) = (Vec::<Header>::new(), false);
         let mut header = |height: Height| {

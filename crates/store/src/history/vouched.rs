@@ -12,7 +12,7 @@ use std::time::Duration;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use parking_lot::Mutex;
-use tidewater_chain::{EpochNumber, Hash, Header, Height};
+use tidewater_chain::{Hash, Header, Height};
 
 use super::{Filling, HistoryFile};
 use crate::Archive;
@@ -67,11 +67,6 @@ impl HistoryFile {
 }
 
 impl Archive {
-    /// The committee of `epoch` has vouched for the block with this `hash`, at the height of the log's last. That is not stored.
-    pub fn on_vouched_tip(&self, epoch: EpochNumber, hash: Hash) {
-        *self.reader.history.vouched_tip.lock() = Some((epoch, hash));
-    }
-
     /// As [`Self::fill_history`], from a `vouched` block down. It is for the blocks below a gap that no headers can close.
     pub fn fill_history_below(
         &self,

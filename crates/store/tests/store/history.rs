@@ -263,16 +263,3 @@ fn a_falsely_vouched_block_gives_way_to_headers_and_to_a_later_word() {
         assert_eq!(verdict(), Some(false));
     }
 }
-
-#[test]
-fn a_log_that_ends_in_a_retired_epoch_is_believed_only_on_the_present_committees_word_for_that_very_block() {
-    let (case, forged) = (Case::new(), World::new(300, 1));
-    let (_, chain) = misled(&case, &World::new(1, 0), 1);
-    let mut store = forged.open();
-    forged.advance(&mut store, 300);
-    let [own, other] = [&forged, &case.world].map(|it| it.block(300).id().hash);
-    for (epoch, hash, is_doubted) in [(1, other, true), (0, own, true), (1, own, false)] {
-        store.archive.on_vouched_tip(epoch, hash);
-        assert_eq!(store.archive.ends_before_a_retirement(&chain), is_doubted);
-    }
-}
