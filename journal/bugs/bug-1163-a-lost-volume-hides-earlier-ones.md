@@ -9,7 +9,7 @@
 **Fix.** No hashes lead across a lost volume, so the tie is [the present committee's word](../../crates/archive/src/vouching.rs), as for a catalogue.
 
 - Once a roll call shows the loss, the validator asks all members which block ends the volume below, and goes further down until one is vouched for.
-- One peer's path to a root of history is enough, by [1168](bug-1168-no-path-across-a-lost-volume.md). Without one it takes 20% of the present stake that has tied the block, its own left out. If nobody has, as when all have leapt under 0.4.0, it takes 60% with that block in their files.
+- One peer's path to a root of history is enough, by [1168](bug-1168-no-path-across-a-lost-volume.md). Without one it takes 20% of the present stake that has tied the block, its own left out. If nobody has, as when all have leapt under 0.4.0, it takes 60% with that block in their files. Only those count who [know the present epoch](bug-1235-a-misled-peer-vouched-for-a-forged-log.md).
 - The tree is filled in from there, and the block is [noted in a file](../../crates/store/src/history/vouched.rs). So the validator can vouch for the next who leaps, also after a restart.
 - The gap stays open. Headers that come later, or another word, still show a forgery. A leap voids the note, and the committee is asked again eight seconds after each round.
 

@@ -1,8 +1,8 @@
 //! Ties the blocks below a lost volume to the present. No headers lead across it, so that takes the present committee's word.
 //!
 //! One peer's path to a root of history is enough, and those of the blocks on both sides of a gap prove all others outside it. But no root may
-//! cover them. A fifth of the stake that has tied a block includes an honest member. Where all have leapt since the loss, nobody has. Then it
-//! takes 60% with that block in their files, so retired keys must have misled over 40% of the stake, besides the liars.
+//! cover them. A fifth of the stake that has tied a block, and knows of the same retirements as we, includes an honest member that is not
+//! misled. Where all have leapt since the loss, nobody has. Then it takes 60% with that block in their files, so retired keys must have misled over 40% of the stake, besides the liars.
 
 use std::collections::BTreeMap;
 use std::task;
@@ -123,17 +123,23 @@ impl Voucher {
                 return task::Poll::Pending;
             }
             self.above = cx.terms.chain.history_root_over(gap + 1).map(|_| (gap + 1, Poll::default()));
+            // No hearing follows if the first volume is the lost one.
+            Self::ask_above(&mut self.above, cx);
             return self.go_down_from(cx, gap);
         };
-        if let Some((height, poll)) = &mut self.above {
-            poll.call(cx, cx.terms.chain.begun().committee.ids(), &Message::WhichBlock(*height));
-        }
+        Self::ask_above(&mut self.above, cx);
         let height = hearing.height;
         let Some(hash) = task::ready!(hearing.verdict(cx, &mut library.shelf)) else {
             return self.go_down_from(cx, height - 1);
         };
         self.hearing = None;
         task::Poll::Ready(Some((height, hash)))
+    }
+
+    fn ask_above(above: &mut Option<(Height, Poll<()>)>, cx: &mut Context) {
+        if let Some((height, poll)) = above {
+            poll.call(cx, cx.terms.chain.begun().committee.ids(), &Message::WhichBlock(*height));
+        }
     }
 
     fn go_down_from(&mut self, cx: &Context, top: Height) -> task::Poll<Option<(Height, Hash)>> {

@@ -109,7 +109,7 @@ pub trait Backend: Send + Sync {
         Box::pin(async { None })
     }
 
-    /// The greatest height that the last block can have which it knows to be final, or any height if it cannot tell.
+    /// If it is behind, the greatest height that the last block can have which it knows to be final.
     fn highest_final(&self) -> BoxFuture<'_, Height> {
         Box::pin(async { 0 })
     }

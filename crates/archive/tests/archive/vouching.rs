@@ -34,7 +34,7 @@ fn true_block(world: &World) -> Option<(Height, Hash)> {
 }
 
 const NAME_A_FORGED_BLOCK: fn(&mut Vec<Message>) = |messages| {
-    if let [Message::BlockAt(_, said)] = &mut messages[..] {
+    if let [Message::BlockAt(.., said)] = &mut messages[..] {
         *said = Some(Testimony::Tied(Hash::ZERO));
     }
 };
@@ -60,6 +60,20 @@ fn the_block_below_a_lost_volume_passes_untied_only_from_the_files_of_three_fift
     }
 }
 
+/// Retired keys have led it down their own chain, so it takes a forged block for tied.
+#[test]
+fn a_peer_that_has_missed_the_retirement_vouches_for_no_block() {
+    for (misled, is_vouched) in [(220, true), (610, false)] {
+        let mut world = after_a_loss(&[100, misled, 900 - misled], &[0, 2]);
+        world.members[1].lie = |messages| {
+            if let [Message::BlockAt(_, begun, said)] = &mut messages[..] {
+                (*begun, *said) = (Hash([1; 32]), Some(Testimony::Tied(Hash::ZERO)));
+            }
+        };
+        assert_eq!(world.vouched_below(0, GAP), true_block(&world).filter(|_| is_vouched), "{misled}");
+    }
+}
+
 #[test]
 fn leavers_vouch_for_no_block_below_a_lost_volume() {
     let mut world = after_a_loss(&[100, 100, 400, 400], &[0, 1]);
@@ -67,7 +81,8 @@ fn leavers_vouch_for_no_block_below_a_lost_volume() {
     world.test.chain.on_begun(2);
     for id in 2..4 {
         world.members[id].lie = NAME_A_FORGED_BLOCK;
-        world.nagging.push_back((id as u16, Message::BlockAt(4, Some(Testimony::Tied(Hash::ZERO)))));
+        let said = Message::BlockAt(4, world.test.chain.begun().hash, Some(Testimony::Tied(Hash::ZERO)));
+        world.nagging.push_back((id as u16, said));
     }
     assert_eq!(world.vouched_below(0, GAP), true_block(&world));
 }

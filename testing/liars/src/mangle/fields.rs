@@ -386,7 +386,7 @@ impl Mangle for archive::Message {
             Self::AuditedExtras(volume, finding, runs) => one_of!(dice; volume, finding, runs),
             Self::Adopted(ranges) => *ranges = dice.one_in(2).then(|| vec![0..u64::MAX; dice.below(3)]),
             Self::WhichBlock(height) | Self::PathOf(height, _) => height.mangle(dice),
-            Self::BlockAt(_, said) => *said = Some(archive::Testimony::Tied(Hash::ZERO)),
+            Self::BlockAt(.., said) => *said = Some(archive::Testimony::Tied(Hash::ZERO)),
             Self::Remnants(volume, blocks) => one_of!(dice; volume, blocks),
             Self::Word(volume, word) => one_of!(dice; volume, word),
             Self::WordIn(volume, word, covers) => one_of!(dice; volume, word, covers),

@@ -151,9 +151,8 @@ fn move_to_a_new_disk(chain: &mut Chain, id: u16, epoch: u64) {
     assert!(chain.metric(id, "snapshots_joined_total") > 0.);
 }
 
-/// Every file of two volumes is lost after a change of stake, and then all move to new disks with their shares.
-#[test]
-fn lost_volumes_hide_no_earlier_one_from_validators_that_have_joined_by_snapshots() {
+/// All have dropped the blocks from before a change of stake, which a root covers.
+fn with_a_sharded_epoch() -> Chain {
     let mut chain = Chain::prepare_with(&[25; 4], 0, "--replay-window 12");
     chain.all().for_each(|id| chain.keep_few_blocks(id));
     chain.launch();
@@ -164,6 +163,25 @@ fn lost_volumes_hide_no_earlier_one_from_validators_that_have_joined_by_snapshot
     eventually("all drop the first epoch", || {
         chain.all().all(|id| chain.metric(id, "first_whole_height") > boundary as f64)
     });
+    chain
+}
+
+#[test]
+fn a_new_disk_gets_the_paths_above_a_lost_first_volume() {
+    let mut chain = with_a_sharded_epoch();
+    chain.kill(chain.all());
+    chain.each(chain.all(), "rm v#/data/shares/000000/000000000");
+    chain.start(chain.all());
+    chain.goes_on();
+    move_to_a_new_disk(&mut chain, 0, 1);
+    let proof = chain.path_in(0, "/v1/history/6", "");
+    assert!(proof.header.height == 6 && proof.verify(&chain.as_read()).is_ok());
+}
+
+/// Every file of two volumes is lost after a change of stake, and then all move to new disks with their shares.
+#[test]
+fn lost_volumes_hide_no_earlier_one_from_validators_that_have_joined_by_snapshots() {
+    let mut chain = with_a_sharded_epoch();
     // Each is in the volume below a lost one.
     let intact = [6, 15].map(|height| (height, chain.header(0, height)));
     let all_give_them = |chain: &Chain| {
