@@ -176,8 +176,8 @@ impl Census {
             !committee.exceeds(peers - stake, MOST_EXCUSED_PERCENT) && !outlasts_alone(committee, terms.me)
         };
         let sure = count.named_by(committee, false, has_honest);
-        let possible =
-            count.named_by(committee, heard < HOLDING_PERCENT, |it| has_honest(it) || is_unrefuted(it));
+        // A peer that has not told, such as one of release 0.4.0, refutes nothing. It names its shards in a roll call.
+        let possible = count.named_by(committee, true, |it| has_honest(it) || is_unrefuted(it));
         self.provisional.note(library.shelf.uncounted().iter().copied(), committee, &answered);
         // Until a hand-over ends, blocks go and stay on shards that were to be handed on, and nobody names those.
         let has_begun = terms.era().present == terms.era().latest;

@@ -280,13 +280,58 @@ fn adopted_shards_are_remade_though_a_peer_is_paused_meanwhile() {
 #[test]
 fn adopted_shards_are_remade_among_peers_that_name_them_only_in_roll_calls() {
     let mut world = excused();
-    world
-        .members
-        .iter_mut()
-        .for_each(|it| it.lie = |all| all.retain(|it| !matches!(it, Message::Adopted(_))));
+    name_only_in_roll_calls(&mut world, 0..6);
     world.replace_disk(2);
     run_until_whole(&mut world, &[2]);
     assert!((0..4).all(|volume| outlasts_losses(&world, volume)));
+}
+
+/// These members answer as release 0.4.0 does.
+fn name_only_in_roll_calls(world: &mut World, ids: std::ops::Range<usize>) {
+    ids.for_each(|id| world.members[id].lie = |all| all.retain(|it| !matches!(it, Message::Adopted(_))));
+}
+
+#[test]
+fn an_old_copy_gets_its_adopted_shards_among_peers_that_name_none_though_the_excused_is_back() {
+    let (mut world, adopted) = with_an_old_copy();
+    name_only_in_roll_calls(&mut world, 1..3);
+    return_without_shards(&mut world, 3);
+    world.start(0);
+    run_until_whole(&mut world, &[0]);
+    assert_eq!(shards(&world, 0, 0), adopted, "it is whole without its adopted shards");
+    world.stop(3);
+    assert!(early_volumes_outlast_losses(&world));
+}
+
+#[test]
+fn an_old_copy_gets_its_adopted_shards_though_a_peer_that_has_adopted_is_still_reading_its_labels() {
+    let mut world = young(&[35, 18, 17, 30]);
+    world.stop(3);
+    world.run_for(10.0);
+    let copy = world.members[0].disk.files.clone();
+    drop_early_volumes(&mut world);
+    let adopted = shards(&world, 0, 0);
+    world.members[0].disk.files = copy;
+    world.members[1].lie = LIES[1];
+    return_without_shards(&mut world, 3);
+    world.start(0);
+    run_until_whole(&mut world, &[0]);
+    assert_eq!(shards(&world, 0, 0), adopted, "it is whole without its adopted shards");
+}
+
+#[test]
+fn an_upgrade_in_turn_leaves_each_whole_without_adopting_and_dropping_goes_on() {
+    let mut world = young(&[30, 22, 18, 30]);
+    name_only_in_roll_calls(&mut world, 0..4);
+    grow(&mut world, 8);
+    for id in 0..4 {
+        let before = shards(&world, id, 0);
+        world.members[id].lie = |_| {};
+        world.start(id);
+        run_until_whole(&mut world, &[id]);
+        assert_eq!(shards(&world, id, 0), before);
+        grow(&mut world, 8);
+    }
 }
 
 #[test]
