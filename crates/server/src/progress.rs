@@ -43,6 +43,8 @@ pub enum Notice {
         is_full: bool,
         /// How many more to let in, once that has been so.
         ration: usize,
+        /// How many transfers have ever counted against rations.
+        used: u64,
     },
     /// Sent by [`Progress::announce`].
     Final {

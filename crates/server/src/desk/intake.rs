@@ -11,7 +11,7 @@ use tidewater_api::Code;
 use tidewater_chain::Batch;
 use tidewater_validator::Admission;
 use tokio::runtime::Handle;
-use tokio::sync::Semaphore;
+use tokio::sync::{Notify, Semaphore};
 use tokio::task::yield_now;
 use tokio::time::sleep_until;
 
@@ -44,10 +44,12 @@ pub(super) struct Intake {
     pub(super) scheduler: Scheduler,
     next_ticket: AtomicU64,
     /// The batches that the machine has yet to judge.
-    tickets: Mutex<HashMap<u64, Vec<Waiter>>>,
+    tickets: Mutex<HashMap<u64, (Queue, Vec<Waiter>)>>,
     /// Until then no transfer gains by going on sooner.
     unhurried_until: Mutex<Instant>,
     refusals: Mutex<Refusals>,
+    /// The [allowance](Refusals::allowance) may have grown.
+    allowed: Notify,
 }
 
 /// The ticket of the empty batch that asks the machine for a ration.
@@ -63,6 +65,7 @@ impl Intake {
             tickets,
             unhurried_until: Instant::now().into(),
             refusals: Mutex::default(),
+            allowed: Notify::new(),
         }
     }
 
@@ -82,8 +85,14 @@ impl Intake {
             }
             // Transfers stay in their queues until a thread is free, so that a better standing can still overtake them.
             let thread = idle.clone().acquire_owned().await;
-            let waiters = self.scheduler.next_batch(queue);
-            let is_full = waiters.len() == queue.batch_len();
+            let most = self.batch_len(queue).await;
+            let mut waiters = self.scheduler.next_batch(queue, most);
+            let is_full = waiters.len() == most;
+            // A refusal may have begun while they queued.
+            self.refuse_early(&mut waiters);
+            if queue == Queue::Merchants {
+                self.refusals.lock().unjudged += waiters.len();
+            }
             last_batch = (!is_full).then(Instant::now);
             match checkers.as_ref().filter(|_| waiters.len() >= LEAST_HANDED_OVER) {
                 Some(Checkers { pool, .. }) => {
@@ -98,19 +107,40 @@ impl Intake {
         }
     }
 
-    fn submit(&self, queue: Queue, mut waiters: Vec<Waiter>) {
+    /// Strangers' lines are checked only when there is time, so merchants must not wait for them.
+    async fn batch_len(&self, queue: Queue) -> usize {
+        loop {
+            let allowance =
+                if queue == Queue::Merchants { self.refusals.lock().allowance() } else { usize::MAX };
+            if allowance > 0 {
+                return allowance.min(queue.batch_len());
+            }
+            self.allowed.notified().await;
+        }
+    }
+
+    /// So many that came from `queue` are no longer on their way to the machine.
+    fn release(&self, queue: Queue, count: usize) {
+        if queue == Queue::Merchants && count > 0 {
+            self.refusals.lock().unjudged -= count;
+            self.allowed.notify_one();
+        }
+    }
+
+    fn submit(&self, queue: Queue, waiters: Vec<Waiter>) {
+        let count = waiters.len();
         if self.node.is_trailing() {
+            self.release(queue, count);
             return waiters.into_iter().for_each(|waiter| waiter.answer(Outcome::rejected(Code::CatchingUp)));
         }
-        // What strangers send may cost them nothing, so it must not use up the room of others.
-        self.refuse_early(&mut waiters, queue == Queue::Merchants);
         let (batch, signed) = check(&self.node, waiters);
+        self.release(queue, count - signed.len());
         if signed.is_empty() {
             return;
         }
         // The verdicts are read on another thread, so the ticket is filed first.
         let ticket = self.next_ticket.fetch_add(1, Relaxed);
-        self.tickets.lock().insert(ticket, signed);
+        self.tickets.lock().insert(ticket, (queue, signed));
         if !self.node.backend.submit(ticket, batch) {
             self.redeem(ticket).into_iter().for_each(|waiter| waiter.answer(Outcome::rejected(Code::Busy)));
         }
@@ -123,12 +153,19 @@ impl Intake {
 
     /// Those who wait for the verdicts on this batch.
     pub(super) fn redeem(&self, ticket: u64) -> Vec<Waiter> {
-        self.tickets.lock().remove(&ticket).unwrap_or_default()
+        let Some((queue, waiters)) = self.tickets.lock().remove(&ticket) else { return Vec::new() };
+        self.release(queue, waiters.len());
+        waiters
     }
 
     /// Notes whose lines the machine had no room for, and says whether anything was busy. Single requests go on during a refusal,
     /// so if they counted, they could keep it from ever ending.
-    pub(super) fn on_verdicts(&self, waiters: &[Waiter], verdicts: &[Admission], is_full: bool) -> bool {
+    pub(super) fn on_verdicts(
+        &self,
+        waiters: &[Waiter],
+        verdicts: &[Admission],
+        first_ration: Option<usize>,
+    ) -> bool {
         let refusal = |(waiter, verdict): (&Waiter, &Admission)| match *verdict {
             Admission::Busy { retry_after } if waiter.line.is_some() => {
                 Some((waiter.transfer.payment.sender, retry_after))
@@ -136,7 +173,7 @@ impl Intake {
             _ => None,
         };
         let refused = Vec::from_iter(waiters.iter().zip(verdicts).filter_map(refusal));
-        self.refusals.lock().note(Instant::now(), &refused, is_full);
+        self.refusals.lock().note(Instant::now(), &refused, first_ration);
         verdicts.iter().any(|it| matches!(it, Admission::Busy { .. }))
     }
 
@@ -152,19 +189,22 @@ impl Intake {
 
     pub(super) fn on_ration(&self, ration: usize) {
         self.refusals.lock().renew(Instant::now(), ration);
+        self.allowed.notify_one();
     }
 
-    /// Answers the lines of streams for which the machine has no room. The others may `count` against its ration. A request of its own
-    /// costs more than its check.
-    pub(super) fn refuse_early(&self, waiters: &mut Vec<Waiter>, count: bool) {
+    /// The machine has so far counted `used` transfers against rations.
+    pub(super) fn on_used(&self, used: u64) {
+        self.refusals.lock().count(used);
+    }
+
+    /// Answers the lines of streams for which the machine has no room. A request of its own costs more than its check.
+    pub(super) fn refuse_early(&self, waiters: &mut Vec<Waiter>) {
         let (mut refusals, now, wait) = (self.refusals.lock(), Instant::now(), Cell::new(None));
         let is_refused = |waiter: &mut Waiter| {
             let payment = &waiter.transfer.payment;
             let is_order =
                 payment.amount == 0 && self.node.chain.money_at(self.node.height() + 1).is_guardians(payment);
-            wait.set(
-                waiter.line.filter(|_| !is_order).and_then(|_| refusals.of(now, &payment.sender, count)),
-            );
+            wait.set(waiter.line.filter(|_| !is_order).and_then(|_| refusals.of(now, &payment.sender)));
             wait.get().is_some()
         };
         let refused = Vec::from_iter(waiters.extract_if(.., is_refused).map(|it| (it, wait.get())));

@@ -70,7 +70,7 @@ impl Desk {
 
     /// Takes up to [`MAX_BATCH`] transfers.
     pub(crate) async fn submit(&self, caller: &Arc<Caller>, mut waiters: Vec<Waiter>) {
-        self.intake.refuse_early(&mut waiters, false);
+        self.intake.refuse_early(&mut waiters);
         self.intake.scheduler.join(caller, waiters).await;
     }
 }

@@ -124,10 +124,10 @@ impl Scheduler {
         }
     }
 
-    /// The transfers of the next turns, up to a full batch.
-    pub(super) fn next_batch(&self, queue: Queue) -> Vec<Waiter> {
+    /// The transfers of the next turns, up to the `most`.
+    pub(super) fn next_batch(&self, queue: Queue, most: usize) -> Vec<Waiter> {
         let (mut orders, mut batch) = (self.orders.lock(), Vec::new());
-        while let (order, room @ 1..) = (&mut orders[queue as usize], queue.batch_len() - batch.len())
+        while let (order, room @ 1..) = (&mut orders[queue as usize], most - batch.len())
             && let Some(((due, _), caller)) = order.callers.pop_first()
         {
             order.now = due;
@@ -204,7 +204,7 @@ mod tests {
         // Judges a batch, and counts the merchant's part of it.
         let serve = |queue| {
             let (mut good, bad): (Vec<_>, _) =
-                scheduler.next_batch(queue).into_iter().partition(|w| merchant.sent(w));
+                scheduler.next_batch(queue, queue.batch_len()).into_iter().partition(|w| merchant.sent(w));
             good.iter_mut().for_each(|waiter| waiter.admit(true));
             bad.into_iter().for_each(|waiter| waiter.answer(Outcome::rejected(Code::InsufficientFunds)));
             good.len()
@@ -223,7 +223,7 @@ mod tests {
         for _ in 0..MAX_UNCHECKED / MAX_BATCH {
             assert!(
                 scheduler
-                    .next_batch(Queue::Strangers)
+                    .next_batch(Queue::Strangers, MAX_BATCH)
                     .iter()
                     .map(|waiter| waiter.line.unwrap())
                     .eq(0..MAX_BATCH as u64)
@@ -239,7 +239,7 @@ mod tests {
         let (scheduler, mut client) = (Scheduler::default(), Client::several(1).remove(0));
         while client.send(&scheduler, MAX_BATCH) {}
         client.answers.1.close();
-        assert!(scheduler.next_batch(Queue::Strangers).is_empty());
+        assert!(scheduler.next_batch(Queue::Strangers, MAX_BATCH).is_empty());
         assert_eq!(client.caller.room.available_permits(), MAX_UNCHECKED);
     }
 }

@@ -64,13 +64,16 @@ pub(super) async fn serve(intake: Arc<Intake>, seats: Seats, mut notices: Notice
                 rationed_at = (!intake.ask_for_ration()).then(Instant::now);
             }
             notice = notices.recv() => match notice {
-                Some(Notice::Admitted { ticket: RATION_TICKET, ration, .. }) => {
+                Some(Notice::Admitted { ticket: RATION_TICKET, ration, used, .. }) => {
+                    intake.on_used(used);
                     intake.on_ration(ration);
                     rationed_at = Some(Instant::now());
                 }
-                Some(Notice::Admitted { ticket, verdicts, unhurried_until, is_full, .. }) => {
+                Some(Notice::Admitted { ticket, verdicts, unhurried_until, is_full, ration, used }) => {
+                    // First, or the room that these took would be free for a moment.
+                    intake.on_used(used);
                     let waiters = intake.redeem(ticket);
-                    let is_busy = intake.on_verdicts(&waiters, &verdicts, is_full);
+                    let is_busy = intake.on_verdicts(&waiters, &verdicts, is_full.then_some(ration));
                     intake.take_time(if is_busy { Instant::now() + BUSY_FOR } else { unhurried_until });
                     waiting.judge(waiters.into_iter().zip(verdicts));
                 }

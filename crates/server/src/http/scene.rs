@@ -36,6 +36,8 @@ pub(super) struct Stalled {
     pub(super) hot: Mutex<Option<Address>>,
     /// Every transfer is busy.
     pub(super) is_full: AtomicBool,
+    /// Its ration while it is not full, against which it counts nothing.
+    pub(super) ration: AtomicUsize,
     /// How many more barriers pass.
     pub(super) barriers: Semaphore,
 }
@@ -57,7 +59,8 @@ impl Backend for Stalled {
                 verdicts,
                 unhurried_until: Instant::now(),
                 is_full,
-                ration: if is_full { 0 } else { usize::MAX },
+                ration: if is_full { 0 } else { self.ration.load(Relaxed) },
+                used: 0,
             })
             .is_ok()
     }
@@ -136,6 +139,7 @@ impl Scene {
             admitted: 0.into(),
             hot: None.into(),
             is_full: false.into(),
+            ration: usize::MAX.into(),
             barriers: Semaphore::new(0),
         });
         let verifier = RememberingVerifier::new(chain).into();

@@ -217,6 +217,40 @@ async fn a_full_machine_has_nothing_checked_until_it_says_that_it_has_room() {
     }
 }
 
+#[tokio::test(start_paused = true)]
+async fn forged_and_repeated_lines_use_up_no_ration() {
+    let scene = Scene::new().await;
+    // Refusals go by the real clock.
+    tokio::time::resume();
+    let Scene { backend, test, .. } = &*scene;
+    let stream = |transfers: Vec<_>| {
+        let lines = tidewater_api::transfer_lines(&transfers, true);
+        scene.ask(Asker::default(), "/v1/transfers/stream", Some(lines.into()))
+    };
+    let good = |number: u64| test.transfer(number % 10, 11, 1, number.into(), 9);
+    backend.is_full.store(true, SeqCst);
+    whole(stream((0..20).map(good).collect()).await).await;
+    backend.ration.store(5, SeqCst);
+    backend.is_full.store(false, SeqCst);
+    let mut probes = Vec::new();
+    while backend.admitted.load(SeqCst) == 20 {
+        probes.push(stream(vec![good(0)]).await);
+        sleep(Duration::from_millis(100)).await;
+    }
+    let mut forged = good(0);
+    forged.payment.amount += 1;
+    let lines = (1..=100).flat_map(|it| [good(4 * it), good(4 * it + 1), good(4 * it + 2), good(0), forged]);
+    let _stream = stream(lines.collect()).await;
+    let all_judged = async {
+        while backend.admitted.load(SeqCst) <= 420 {
+            sleep(Duration::from_millis(10)).await;
+        }
+    };
+    timeout(Duration::from_secs(30), all_judged)
+        .await
+        .expect("lines were refused though the machine had room");
+}
+
 /// They are never refused unchecked themselves, so they could keep streams out for as long as they went on.
 #[tokio::test(start_paused = true)]
 async fn single_requests_that_are_busy_keep_no_stream_from_the_machine() {

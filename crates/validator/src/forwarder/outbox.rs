@@ -184,6 +184,11 @@ impl Outbox {
         self.tally.senders.fair_share(room)
     }
 
+    /// How many payable transfers are among their senders' first `count`, which is a power of two, and how many are not.
+    pub(super) fn split_at(&self, count: usize) -> (usize, usize) {
+        self.tally.senders.split_at(count)
+    }
+
     /// How many more transfers of such senders memory allows.
     pub(super) fn room(&self, weight: Weight, full_block: usize) -> usize {
         let pending = (PENDING_BLOCKS * full_block).saturating_sub(self.len());

@@ -65,6 +65,12 @@ impl Senders {
         fitting.last().map_or(0, |(band, _)| 1 << band)
     }
 
+    /// How many transfers are among their senders' first `count`, which is a power of two, and how many are not.
+    pub(super) fn split_at(&self, count: usize) -> (usize, usize) {
+        let (within, beyond) = self.by_rank.split_at(count.ilog2() as usize + 1);
+        (within.iter().sum(), beyond.iter().sum())
+    }
+
     pub(super) fn shrink(&mut self) {
         self.table.shrink();
     }
