@@ -895,3 +895,16 @@ The first 47 are numbered by their harm, worst first. Those that are still open 
 - [1231. A false jump of the clock was believed while the chain's time stood ahead](bugs/bug-1231-a-jump-while-the-time-stands.md)
 - [1232. `renew` called the program's own answer forged](bugs/bug-1232-renew-called-an-answer-forged.md)
 - [1233. A request that is made at a stale node has already expired](bugs/bug-1233-a-request-from-an-old-height.md)
+- [1047. Bug 1047: past its ceiling the chain collapsed, and left transfers unanswered](bugs/bug-1047-an-overload-collapses.md)
+- [1048. One thread checked a whole run of signatures](bugs/bug-1048-one-thread-for-a-run.md)
+- [1050. Validators that returned to a fully loaded chain never caught up](bugs/bug-1050-returning-validators-never-catch-up.md)
+- [1052. A validator whose core thread hangs denies final blocks](bugs/bug-1052-a-hung-core-denied-final-blocks.md)
+- [1167. "Whole" was said without adopted shards while a further peer was silent](bugs/bug-1167-whole-while-a-further-peer-is-silent.md)
+- [1168. After a leap, no block beside a lost volume had a path of history](bugs/bug-1168-no-path-across-a-lost-volume.md)
+- [1210. A validator that often stood still took its own pauses for loss, and hardly caught up](bugs/bug-1210-our-pauses-taken-for-loss.md)
+- [1230. `restore` said "needs no block" of a lost block that the log should have had](bugs/bug-1230-restore-passed-a-retained-block.md)
+- [1234. A validator whose core hung handed on retired keys' forged blocks](bugs/bug-1234-a-hung-core-handed-on-forged-blocks.md)
+- [1235. A misled peer vouched for a forged log](bugs/bug-1235-a-misled-peer-vouched-for-a-forged-log.md)
+- [1236. A new disk got no path of history if the first volume was lost](bugs/bug-1236-no-path-above-a-lost-first-volume.md)
+- [1240. Bug 1240: one client used up an overload's ration, and kept it on](bugs/bug-1240-one-client-uses-up-the-ration.md)
+- [1246. Peers that could not name their adopted shards counted as having none](bugs/bug-1246-old-peers-counted-as-naming-nothing.md)
