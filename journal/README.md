@@ -194,6 +194,11 @@ A page called *attacked* tells of an attempt to break a design, and is listed af
 - [Lanes, and what the entry validator pays](lanes.md): threads in place of that scheduler, batches that wait only when it is free, and receipts from a part of a block
 - [Seats that nobody can take from a merchant](seats.md): copies, and clients that read nothing
 - [The tail of seconds, in forecasts](the-tail-in-forecasts.md): slow minorities, starved leaders, room to drain, and what to try first
+- [A slow minority](a-slow-minority.md): slow disks, lossy lines, a run's check in parts, and the slow whom the chain needs
+- [Room to drain, and shorter gaps](room-to-drain.md): the reserve in size and in time, and runs of absent leaders
+- [A backlog in order, and an overload that levels off](a-backlog-in-order.md): rations, arrears, and serving the oldest first
+- [When a fifth returns](a-fifth-returns.md): where the 20 s go, pauses, and who reads which block
+- [Less for each machine to do](less-to-do.md): huge pages for the ledger, and what stands in the way of 0.30 cores
 
 ## The machine
 
@@ -374,6 +379,10 @@ The page that links to each says what it gained, and why it was not taken.
 - [`small-last-slice`](patches/small-last-slice.patch): the open slice leaves ahead of the close
 - [`closing-variants`](patches/closing-variants.patch): narrow closing slices, near relays, and a forecast's stages
 - [`commit-vote`](patches/commit-vote.patch): finality on fewer notar votes than 80%
+- [`hung-core-passes-on`](patches/hung-core-passes-on.patch): asking peers for a block when the core hangs, which served forgeries
+- [`vouched-tip`](patches/vouched-tip.patch): tying a log that ends at a boundary on the committee's word, which served forgeries
+- [`follow-the-needed`](patches/follow-the-needed.patch): following a slow fifth that the chain needs, which liars can steer
+- [`oldest-first`](patches/oldest-first.patch): every second turn at the leader for the oldest transfers
 - [`sorted-buckets`](patches/sorted-buckets.patch): sorting a signature sum's points by digit
 
 ## The bugs
@@ -908,3 +917,5 @@ The first 47 are numbered by their harm, worst first. Those that are still open 
 - [1236. A new disk got no path of history if the first volume was lost](bugs/bug-1236-no-path-above-a-lost-first-volume.md)
 - [1240. Bug 1240: one client used up an overload's ration, and kept it on](bugs/bug-1240-one-client-uses-up-the-ration.md)
 - [1246. Peers that could not name their adopted shards counted as having none](bugs/bug-1246-old-peers-counted-as-naming-nothing.md)
+- [1170. A lossy minority sets the size of blocks](bugs/bug-1170-a-lossy-minority.md)
+- [1171. A validator with a choked disk did not keep one-round certificates that it had announced](bugs/bug-1171-certificates-that-were-not-kept.md)

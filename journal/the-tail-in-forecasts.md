@@ -2,12 +2,12 @@
 
 **The problem.** A good run [among 1,200](where-the-time-goes.md#the-last-runs-among-1200) is within twice the limit, but one stumble becomes a backlog that does not drain: a p99 of 4 s when a fifth dies, and of 9 s on one seed with no death. And on nine real validators, slow disks at 28% of the stake cut 9,000 transfers a second to 1,587, where their death cost nothing (bug 1078).
 
-This page tries the remedies in forecasts. **None is in the product, none has run on real machines, and no second model has attacked any.**
+This page tries the remedies in forecasts. **When it was written none was in the product, none had run on real machines, and no second model had attacked any.**
 
 | patch | what it does | verdict |
 |---|---|---|
 | `slow-disks-set-no-limit` | Removes the rule that a slow disk lowers a capacity | **It has shipped,** and ends [bug 1078](bugs/bug-1078-slow-disks-choke-the-chain.md) |
-| [`guarded-limit`](patches/guarded-limit.patch) | A quarter of a limit of 32,000 is used only while the chain keeps up | Halves the tail where machines have room. It has no tests yet |
+| `guarded-limit` | A quarter of a limit of 32,000 is used only while the chain keeps up | Halves the tail where machines have room. **It has shipped,** [in another form](room-to-drain.md) |
 | [`whole-signatures-for-slow-voters`](patches/whole-signatures-for-slow-voters.patch) | Leaders do not halve signatures while voters ask for small blocks | Ends K72, but one seed of an old test then fails. [Sharing the check](a-slow-minority.md) has shipped instead |
 | [`lossy-lines-are-late`](patches/lossy-lines-are-late.patch) | Removes the rule that no block is late on a congested line | Halves the p99 beside a lossy minority, and harms a shared line. The patch now has [a narrower form](a-slow-minority.md) |
 | [`fuller-first-blocks`](patches/fuller-first-blocks.patch) | A first block keeps its grace while transfers wait | A seventh at best |
