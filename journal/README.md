@@ -919,3 +919,5 @@ The first 47 are numbered by their harm, worst first. Those that are still open 
 - [1246. Peers that could not name their adopted shards counted as having none](bugs/bug-1246-old-peers-counted-as-naming-nothing.md)
 - [1170. A lossy minority sets the size of blocks](bugs/bug-1170-a-lossy-minority.md)
 - [1171. A validator with a choked disk did not keep one-round certificates that it had announced](bugs/bug-1171-certificates-that-were-not-kept.md)
+- [1046. Among 1,200, one stumble became a tail of seconds](bugs/bug-1046-the-tail-among-1200.md)
+- [1049. 1,200 validators had never carried full blocks](bugs/bug-1049-full-blocks-among-1200.md)

@@ -304,3 +304,85 @@ Among 1,200, where the fan-outs are eight times as long and a return is slowest:
 
 4. What is the p99 on three seeds, and while a fifth dies, with 0.4.0 on the same hosts? Do all vote within 20 s of their return?
 5. Are full blocks carried?
+
+### Among 150 and 240
+
+**Among 150,** before any change, nothing stumbled: 584 / 881, and 672 / 1,030 while a fifth died, with 8% stolen. So the second question got no answer there.
+A sound machine was half idle. Of its busy time, signatures took a quarter, the tunnel and its helpers a fifth, and fresh pages about 7%. No other function took over 2%. [Less to do](less-to-do.md) starts from that.
+
+**Among 240,** six or seven to a machine, we meant to compare a trial merge with 0.4.0 on machines without room. **We spoiled that by building the trial without LTO.** `solo` later put that build at 0.42 to 0.46 cores, the same source with LTO at 0.36 to 0.37, and 0.4.0 at 0.37 to 0.41. The trial also had [rules that did not ship](patches/follow-the-needed.patch).
+
+| once each, in this order | stolen: median; ninth tenth | p50 / p99 | cores |
+|---|---|---|---|
+| a fifth dies: the trial | 4; 21% | 4,331 / **13,387,** with 1,801 unanswered and an outcome of 2,455 | 0.63 |
+| on 0.4.0\* | 15; 37% | 966 / 2,723 | 0.55 |
+| the trial, with blocks of 32,000\* | 6; 27% | 993 / 3,311, with an outcome of 2,262 | 0.63 |
+| steady: 0.4.0 | 7; 38% | 659 / 1,307 | 0.50 |
+| the trial | 12; 30% | 964 / **2,556** | 0.62 |
+
+So on such machines a sixth more processor may decide the tail. But these runs do not clear the changes themselves, and forecasts of such machines [are worse with them](room-to-drain.md). **The third question is open for machines without room.**
+
+### Among 1,200
+
+240 machines with AVX-512 ran the validator of `56073213`, five to each, among a million accounts. **This is the first sound fleet that we have had,** so only its own rows compare with each other. One lab, with its clients and judges, played both builds, and they had the same leaders.
+[The runs](../reports/1200-tail) came in this order, once each. Every transfer was paid, no generator ran late, and the checker found no broken promise. The later fixes of [the ration](bugs/bug-1240-one-client-uses-up-the-ration.md) and of the archive were not in this build.
+
+| run | stolen: median; ninth tenth | p50 / p99 | in an orderly queue | `busy` | slowest outcome | windows resigned; in all | trailed | cores |
+|---|---|---|---|---|---|---|---|---|
+| **seed 4202,** 48,000/s for 30 s | 1; 6% | **645 / 954** | 873 | 0 | 612 | 6; 25 | 4 | 0.49 |
+| **a fifth dies for 12 s of 42** | 1; 6% | **746 / 1,128** | 1,022 | 0 | 709 | 9; 41 | 68 | 0.51 |
+| on 0.4.0 | 1; 5% | 792 / 2,312 | 1,891 | 77,274 | 1,129 | 11; 42 | 52 | 0.52 |
+| 4201 on 0.4.0 | 1; 4% | 641 / 972 | 896 | 0 | 676 | 6; 25 | 1 | 0.46 |
+| **4201** | 1; 4% | **651 / 994** | 910 | 0 | 617 | 5; 24 | 11 | 0.45 |
+| 66,000/s for 20 s: **57,562 were carried** | 0; 3% | 1,300 / 6,644 | 3,409 | 488,657 | 871 | 2; 15 | 11 | 0.55 |
+| **4203** | 0; 3% | **602 / 883** | 826 | 0 | 593 | 2; 21 | 1 | 0.44 |
+
+- **The calm path is as it was.** What the steady runs gain over the last fleet's is the machines' doing.
+- **The runs with a death part at one window.** After three resigned windows, 0.4.0's leader of slot 125 closed a first block of 9,000 and gave way. Six absent windows followed, and the backlog took six seconds. Here the same leader had begun in time, closed 17,000, and led on. That is the mechanism that [was mended](room-to-drain.md), but one pair of runs cannot rule out luck. This build never filled a block in that run, so the reserve and the held backlog played no part.
+- **The fifth was not back within 20 s.** The last voted after 23.2 s, and after 21.4 on 0.4.0. Its peers took 23 ms to read each fetched block, against 33.
+- **Full blocks are carried,** for the first time among 1,200.
+
+| while a fifth dies | the limit | half | nine tenths | the last | the long tail |
+|---|---|---|---|---|---|
+| **A transfer's wait,** typical and at the p99 | **539; 822** | **746** | | **1,128** | |
+| From a typical block's close: it is held | about 108 | 130 | 182 | 264 | 82 |
+| it is checked and executed | 2 more | 149 | 208 | 351 | 143 |
+| the vote is synced and sent | | 216 | 264 | 395 | 131 |
+| it is final | | 440 | 463 | 583 | 120 |
+
+| the worst steady seed, 4201 | the limit | half | nine tenths | the last | the long tail |
+|---|---|---|---|---|---|
+| **A transfer's wait** | **450; 730** | **651** | | **994** | |
+| it is held | about 108 | 146 | 201 | 306 | 105 |
+| it is checked and executed | 2 more | 178 | 229 | 389 | 160 |
+| the vote is synced and sent | | 189 | 263 | 426 | 163 |
+| it is final | 180; 295 at the p99 | 322 | 348 | 444 | 96 |
+
+The limits are `tools/floor.py`, with a fifth of the stake down throughout and with none. **Each p99 is 1.4 times its limit.** Against the limit with nobody down, the first is 1.5 times.
+
+| what a validator did from the close to finality, while a fifth dies | the first nine tenths | the last tenth |
+|---|---|---|
+| waited for pieces | 138 (34%) | 157 |
+| computed: checking and executing, with the wait for a core | 21 (5%) | 26 |
+| was on disk: a sync | 3 (1%) | 5 |
+| waited for the witnesses' words, and signed | 41 (10%) | 38 |
+| waited for votes | 206 (50%) | 225 |
+| **all the while, in cores:** computing; sending and receiving; writing | 0.39; 0.10; 0.02 | 0.52 in all |
+| threads that could have run, and had no core | 0.42 | 0.63 |
+| its machine: busy; stolen | 53; 2% | 58; 6% |
+
+| a transfer's stages | submitting | holding | forwarding | until the close | distribution | checking | syncing | voting | reply |
+|---|---|---|---|---|---|---|---|---|---|
+| the median | 21 | 1 | 67 | 187 | 138 | 15 | 20 | 205 | 20 |
+| the slowest 1% | 46 | 30 | 167 | 321 | 187 | 26 | 45 | 312 | 60 |
+
+Validators mostly waited for the network. The last were only a little later, with the same stake and work, on machines that lost somewhat more time. The slowest transfers came early in their block, and waited longest for pieces and votes.
+
+**What stands in the way:**
+
+1. **Machines without room.** The p99 of 1,400 has not been shown on a robbed fleet, and `forecast-tail-tight` gives 4,209 over twelve seeds, against 2,638 on 0.4.0 and 3,637 with a placebo. Without the early close it gives 3,863, so that is not the cause, and we did not find what is.
+2. **A validator's cost,** 0.44 to 0.51 cores against 0.30. [Signatures alone](less-to-do.md#what-stands-in-the-way) take 0.18, and the rest is flat.
+3. **600 / 900 on sound machines** is missed by up to 51 and 94 ms. Distribution and voting each take 20 to 50 ms over their limits, and the two ends of a request 45 together.
+4. **A fifth of the windows are resigned even here,** for a validator counts as starved if it waits 12% of the time and longer than most. With a fifth dead, that is what makes the long runs of absent leaders. A higher bar has not been tried on sound machines.
+5. **A loitering leader** [holds the chain for 1.3 s](room-to-drain.md#what-stands-in-the-way), and a backlog is [not served in order](a-backlog-in-order.md).
+6. **A return** has [a floor of about 15 s](a-fifth-returns.md), the fence.

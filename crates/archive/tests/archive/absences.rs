@@ -394,6 +394,16 @@ fn a_silent_liar_beside_the_excused_keeps_nobody_from_adopting() {
     assert!((0..4).all(|volume| outlasts_losses(&world, volume)));
 }
 
+/// A known issue. Peers would have to record who has adopted what.
+#[test]
+#[should_panic(expected = "it is not whole with its own shards")]
+fn a_silent_liar_beside_the_excused_keeps_nobody_from_being_whole() {
+    let (mut world, before) = with_a_new_disk_beside_a_liar(Vec::clear);
+    world.run_for(300.0);
+    let is_whole = world.shortfall(3).is_none() && shards(&world, 3, 0).is_superset(&before);
+    assert!(is_whole, "it is not whole with its own shards");
+}
+
 /// No more are silent than could be excused, so nobody can tell which of them has adopted shards.
 #[test]
 fn disks_that_are_replaced_beside_a_small_silent_peer_outlast_losses_when_it_returns() {

@@ -198,8 +198,8 @@ fn lost_volumes_hide_no_earlier_one_from_validators_that_have_joined_by_snapshot
             let proof = chain.path_in(id, &format!("/v1/history/{height}"), "");
             assert!(proof.header.height == height && proof.verify(&chain.as_read()).is_ok());
         }
+        all_give_them(&chain);
     }
-    all_give_them(&chain);
 
     // So nobody has tied them, as in folders that have leapt under release 0.4.0.
     chain.kill(chain.all());
