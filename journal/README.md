@@ -381,6 +381,7 @@ The page that links to each says what it gained, and why it was not taken.
 - [`commit-vote`](patches/commit-vote.patch): finality on fewer notar votes than 80%
 - [`hung-core-passes-on`](patches/hung-core-passes-on.patch): asking peers for a block when the core hangs, which served forgeries
 - [`vouched-tip`](patches/vouched-tip.patch): tying a log that ends at a boundary on the committee's word, which served forgeries
+- [`informed-attesters`](patches/informed-attesters.patch): ignoring a peer's word for a volume if it names an earlier epoch, which was not enough
 - [`follow-the-needed`](patches/follow-the-needed.patch): following a slow fifth that the chain needs, which liars can steer
 - [`oldest-first`](patches/oldest-first.patch): every second turn at the leader for the oldest transfers
 - [`sorted-buckets`](patches/sorted-buckets.patch): sorting a signature sum's points by digit
@@ -921,3 +922,4 @@ The first 47 are numbered by their harm, worst first. Those that are still open 
 - [1171. A validator with a choked disk did not keep one-round certificates that it had announced](bugs/bug-1171-certificates-that-were-not-kept.md)
 - [1046. Among 1,200, one stumble became a tail of seconds](bugs/bug-1046-the-tail-among-1200.md)
 - [1049. 1,200 validators had never carried full blocks](bugs/bug-1049-full-blocks-among-1200.md)
+- [1247. A misled peer's forged volumes are served, in spite of `trusted_hash`](bugs/bug-1247-a-misled-peers-volumes-are-served.md)

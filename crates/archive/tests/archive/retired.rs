@@ -239,3 +239,40 @@ fn ties_make_a_long_hand_over_take_under_twice_as_long() {
     });
     assert!(after < 2 * before, "{after:?}, and {before:?} before the retirement");
 }
+
+/// The retired keys have led a founder who stays, and has over a fifth, into their `forged` world. It answers first.
+fn a_new_disk_asks_a_misled_member(mut forged: World) {
+    let mut world = World::archived(&STAKES, &[5; FORGED as usize]);
+    world.change([remove(0..1), remove(2..3), admit(4..8)].concat());
+    world.test.chain.on_begun(1);
+    (4..8).for_each(|id| world.start(id));
+    world.run_until(|world| [0, 2].iter().all(|&id| world.stock(id).is_released()));
+    (0..8).for_each(|id| world.stop(id));
+    world.members[3] = forged.members.swap_remove(3);
+    world.replace_disk(STAYER);
+    world.run_for(5.0);
+    if let Answer::Proof(proof) = world.ask(STAYER, Question::Proof(1)) {
+        assert!(proof.header == *world.block(1).header(), "it gives the misled member's forgery");
+    }
+    (4..8).for_each(|id| world.start(id));
+    world.run_for(30.0);
+    gives_the_true_blocks(&mut world, STAYER);
+}
+
+/// A known issue.
+#[test]
+#[should_panic(expected = "it gives the misled member's forgery")]
+fn a_member_that_has_missed_the_retirement_attests_no_volume() {
+    a_new_disk_asks_a_misled_member(false_world());
+}
+
+/// The same issue.
+#[test]
+#[should_panic(expected = "it gives the misled member's forgery")]
+fn a_member_that_has_followed_a_forged_change_attests_no_volume() {
+    let mut forged = false_world();
+    forged.change(vec![tidewater_chain::Change::SetStake { member: 3, stake: 3 }]);
+    forged.test.chain.on_begun(1);
+    forged.run_for(30.0);
+    a_new_disk_asks_a_misled_member(forged);
+}
