@@ -42,6 +42,8 @@ The last showed that racing was the cost. Clients were left as they are, for a t
 
 **To stop reading was not built.** A line that is unread looks unanswered, and is raced. By our reckoning each transfer is then read three or four times, and a copy that is already paid costs a check and a receipt from the archive. `busy` is the cheaper answer, and it ends the race.
 
+**After [the fix of the ration](bugs/bug-1240-one-client-uses-up-the-ration.md),** `bench-overload-steep` ran as written, with LTO, on a busy Xeon. It kept 85% of its best on seed 1 and 100% on seed 2. 0.4.0 kept 85% on seed 1, at the same time on other cores. So that scenario shows no gain. Four validators that were offered 450,000 for 10 s, on an idle EPYC, carried 251,000 to 264,000 in three runs, against 193,000 to 236,000 for 0.4.0.
+
 ## The backlog
 
 Forecasts with roaming clients and blocks 80% full, as geometric means of six seeds' p99 in ms. `stall` and `loiter` have 60 validators and 6 clients, so that each home has eight equal shares, as among 1,200. One has a partition of 2 s, and the other 19% of loitering liars. `uneven` is the partition among 16, with homes of 7 to 40%. There was no placebo.
